@@ -82,12 +82,6 @@ pub struct ExportChunk {
 pub trait Snapshot: Send + Sync {
     fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError>;
 
-    /// Like `get`, for a key that is one of a few small rows with the same first `prefix_length` bytes, which are read at
-    /// random. They are loaded together and stay in memory together. A keyspace should have one such group.
-    fn get_in_group(&self, key: &[u8], _prefix_length: usize, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
-        self.get(key, mode)
-    }
-
     /// Like `get`, but may return a sufficient excerpt of the value, which then stays in memory instead of the value.
     fn get_excerpt(&self, key: &[u8], _: ExcerptRequest<'_>, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
         self.get(key, mode)

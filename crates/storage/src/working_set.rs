@@ -31,7 +31,7 @@ use hearthdb_base::cpu_cache::prefetch_memory;
 use metrics::Counter;
 use neighbours::NeighbourLimits;
 use row_usage::HitRates;
-use rows::{ResidentRows, Version};
+use rows::{Insertion, ResidentRows, Version};
 use rustc_hash::FxHashMap;
 use set_usage::{SetUsage, UseRates};
 use snapshot::ResidentSnapshot;
@@ -84,8 +84,6 @@ struct Contents {
     rows: ResidentRows,
     credit: usize,
     miss_count: usize,
-    /// A group is not loaded again until `miss_count` has reached this.
-    next_group_miss_count: usize,
 }
 
 struct WorkingSet {
@@ -97,7 +95,7 @@ impl WorkingSet {
     fn new(totals: &Arc<Totals>, max_row_bytes: usize) -> Self {
         totals.memory_bytes.fetch_add(SET_OVERHEAD_BYTES, Ordering::Relaxed);
         let rows = ResidentRows::new(max_row_bytes);
-        let contents = Contents { rows, credit: MAX_CREDIT, miss_count: 0, next_group_miss_count: 0 };
+        let contents = Contents { rows, credit: MAX_CREDIT, miss_count: 0 };
         Self { contents: Mutex::new(contents), totals: totals.clone() }
     }
 
@@ -133,8 +131,13 @@ impl WorkingSet {
             } else {
                 contents.rows.discard_replaced_rows()
             }
-            let should_insert = contents.credit > 0 && self.can_grow();
-            let is_inserted = contents.rows.write_row(key, value, version, should_insert);
+            let insertion = match contents.credit > 0 && self.can_grow() {
+                // Without the entry, older snapshots could add no rows.
+                true if has_snapshots => Insertion::Always,
+                true => Insertion::WithinEmptyGap,
+                false => Insertion::Never,
+            };
+            let is_inserted = contents.rows.write_row(key, value, version, insertion);
             contents.credit = contents.credit.saturating_sub(is_inserted.into());
         };
         self.change_contents(write).is_some()
@@ -150,15 +153,6 @@ impl WorkingSet {
     fn spend_spare_credit(&self, cost: usize) -> bool {
         let has_spare_credit = self.contents.try_lock().is_ok_and(|contents| contents.credit > MAX_CREDIT / 2);
         has_spare_credit && self.fill_rows(cost, |_| ()).is_some()
-    }
-
-    fn should_load_group(&self) -> bool {
-        self.contents.try_lock().is_ok_and(|contents| contents.miss_count >= contents.next_group_miss_count)
-    }
-
-    /// Spreads the cost of reading `row_count` rows over as many misses, in case the group did not stay resident.
-    fn delay_group_load(&self, row_count: usize) {
-        self.change_contents(|contents| contents.next_group_miss_count = contents.miss_count + row_count);
     }
 
     /// Frees the rows, which snapshots would otherwise retain.

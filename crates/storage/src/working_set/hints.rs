@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! hints    = (keyspace: varint, contents: bytes)*
-//! contents = pinned_start: u128, pinned_end: u128, span*
+//! contents = 32 unused bytes, span*
 //! span     = flags: u8, first_key: bytes, last_key: bytes if flags has IS_RANGE
 //! ```
 
@@ -14,14 +14,15 @@ use crate::codec::{Decoder, put_bytes, put_varint};
 use crate::{ExcerptBuilder, FormatError, KeyspaceId, ReadMode, ScanRange};
 use bytes::Bytes;
 
+/// Release 0.4.0 reads a range of keys that never age from them. Zeros are an empty one.
+const UNUSED_BYTES: usize = 32;
 const IS_RANGE: u8 = 1;
 const HAS_EXCERPTS: u8 = 2;
 /// Bounds the scan of a range that has grown since its description, or whose values the other replica has trimmed.
 const MAX_SPAN_BYTES: usize = 256 << 10;
 
 pub(super) fn append_hint(output: &mut Vec<u8>, keyspace: KeyspaceId, rows: &ResidentRows) {
-    let pinned_prefixes = rows.get_pinned_prefixes();
-    let mut contents = [pinned_prefixes.start, pinned_prefixes.end].map(u128::to_le_bytes).concat();
+    let mut contents = vec![0; UNUSED_BYTES];
     for Span { first_key, last_key, has_excerpts } in rows.iterate_spans() {
         let is_range = first_key != last_key;
         contents.push((u8::from(is_range) * IS_RANGE) | (u8::from(has_excerpts) * HAS_EXCERPTS));
@@ -43,11 +44,6 @@ pub(crate) fn split_hints(hints: &Bytes) -> Result<Vec<(KeyspaceId, Bytes)>, For
     Ok(parts)
 }
 
-fn decode_prefix(decoder: &mut Decoder<'_>) -> Result<u128, FormatError> {
-    let bytes = decoder.read_slice(size_of::<u128>())?;
-    Ok(u128::from_le_bytes(bytes.try_into().expect("the slice has the length of a u128")))
-}
-
 fn decode_span<'a>(decoder: &mut Decoder<'a>) -> Result<Span<'a>, FormatError> {
     let (flags, first_key) = (decoder.read_byte()?, decoder.read_bytes()?);
     let last_key = if flags & IS_RANGE == 0 { first_key } else { decoder.read_bytes()? };
@@ -61,13 +57,12 @@ impl ResidentSnapshot {
     /// Blocks. Stops at the first span that cannot be read or does not fit.
     pub fn load_hint(&self, contents: &[u8], build_excerpt: ExcerptBuilder) -> Result<(), FormatError> {
         let decoder = &mut Decoder::new(contents);
-        let pinned_prefixes = decode_prefix(decoder)?..decode_prefix(decoder)?;
+        decoder.read_slice(UNUSED_BYTES)?;
         while !decoder.is_empty() {
             if self.load_span(decode_span(decoder)?, build_excerpt).is_none() {
                 return Ok(());
             }
         }
-        self.working_set.fill_rows(0, |rows| rows.adopt_pinned_prefixes(pinned_prefixes));
         Ok(())
     }
 

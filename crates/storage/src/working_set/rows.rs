@@ -54,6 +54,15 @@ enum RowState {
     Unknown,
 }
 
+/// When a write adds an entry for its key.
+#[derive(Clone, Copy)]
+pub(super) enum Insertion {
+    Always,
+    /// Elsewhere no read has come close to the key, so probably none needs it.
+    WithinEmptyGap,
+    Never,
+}
+
 #[derive(Clone, Copy)]
 struct Entry {
     /// The result of `build_prefix`.
@@ -199,8 +208,6 @@ pub(super) struct ResidentRows {
     deletion_version: Version,
     /// Exists only while the keyspace has concurrent transactions.
     history: Option<Box<History>>,
-    /// The entries in this range of prefixes are never idle.
-    pinned_prefixes: Range<u128>,
     /// Set once a read has requested excerpts.
     build_excerpt: Option<ExcerptBuilder>,
 }
@@ -379,10 +386,6 @@ impl ResidentRows {
 
     /// Call it before each `write_row` while older snapshots exist, so that they still find the row.
     pub fn keep_replaced_row(&mut self, key: &[u8], version: Version) {
-        // Each commit replaces another row of the group, which would displace the rows that old snapshots read.
-        if self.pinned_prefixes.contains(&build_prefix(key)) {
-            return;
-        }
         let entry = self.find_entry(key).ok().map(|index| self.entries[index]);
         if let Some(entry) = entry.filter(|entry| entry.has_row_at(version - 1)) {
             let value = (entry.state == RowState::Present).then(|| self.share_value(&entry));
@@ -394,9 +397,8 @@ impl ResidentRows {
         self.history = None;
     }
 
-    /// Records a change of the newest `version`. Unless `should_insert`, a key without an entry gets none.
-    /// Returns whether it got one.
-    pub fn write_row(&mut self, key: &[u8], value: Option<&[u8]>, version: Version, should_insert: bool) -> bool {
+    /// Records a change of the newest `version`. Returns whether the key has got a new entry.
+    pub fn write_row(&mut self, key: &[u8], value: Option<&[u8]>, version: Version, insertion: Insertion) -> bool {
         let mut row = KnownRow::new(value);
         if value.is_none() {
             self.deletion_version = version;
@@ -414,7 +416,11 @@ impl ResidentRows {
                 false
             }
             Err(index) => {
-                let should_insert = should_insert || self.pinned_prefixes.contains(&build_prefix(key));
+                let should_insert = match insertion {
+                    Insertion::Always => true,
+                    Insertion::WithinEmptyGap => self.find_gap_start(index).is_some(),
+                    Insertion::Never => false,
+                };
                 let should_insert = should_insert && self.check_row_capacity(key, row);
                 if should_insert {
                     self.insert_entry(index, key, row, version, Origin::Write);
@@ -495,15 +501,6 @@ impl ResidentRows {
             entry.idle_count = 0;
         }
         true
-    }
-
-    /// Keeps the entries from `start` through `end`, which must be short keys, instead of those of an earlier call.
-    pub fn pin_range(&mut self, start: &[u8], end: &[u8]) {
-        self.pinned_prefixes = build_prefix(start)..build_prefix(end).saturating_add(1);
-    }
-
-    pub fn unpin_range(&mut self) {
-        self.pinned_prefixes = 0..0;
     }
 
     /// Returns the index of the entry for `key`. If that knows its row, it is not older than the read at `version`.

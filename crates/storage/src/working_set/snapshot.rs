@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 /// A longer scan is a pass over a collection, which is rarely repeated soon.
 const MAX_SCAN_ROW_COUNT: usize = 64;
-const MAX_GROUP_ROW_COUNT: usize = 512;
 /// A miss also loads neighbours on each side, up to this size.
 const MAX_NEIGHBOUR_BYTES: usize = 3 << 10;
 /// The scan for them is a waste if the keys are random. Each neighbour costs one more unit of credit.
@@ -30,11 +29,6 @@ fn find_prefix_end(prefix: &[u8]) -> Option<Vec<u8>> {
 }
 
 impl ResidentSnapshot {
-    #[inline]
-    fn find_resident_row(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        self.working_set.read_rows(|rows| rows.get(key, self.version))
-    }
-
     fn load_row(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
         let value = self.layered.get(key, mode)?;
         self.working_set.fill_rows(1, |rows| rows.add_row(key, value.as_deref(), self.version));
@@ -72,35 +66,13 @@ impl ResidentSnapshot {
             }
         }
     }
-
-    fn load_group(&self, prefix: &[u8], mode: ReadMode) -> Result<(), ReadError> {
-        let Some(end) = find_prefix_end(prefix).filter(|_| self.working_set.should_load_group()) else { return Ok(()) };
-        let range = ScanRange { start: prefix, end: &end, is_reverse: false, limit: MAX_GROUP_ROW_COUNT };
-        let mut group = Vec::new();
-        self.layered.scan(range, mode, &mut group)?;
-        self.working_set.fill_rows(0, |rows| {
-            rows.unpin_range();
-            if group.len() < range.limit && rows.add_scan(range, &group, self.version) {
-                rows.pin_range(range.start, range.end);
-            }
-        });
-        self.working_set.delay_group_load(group.len());
-        Ok(())
-    }
 }
 
 impl Snapshot for ResidentSnapshot {
     fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
-        match self.find_resident_row(key) {
+        match self.working_set.read_rows(|rows| rows.get(key, self.version)) {
             Some(value) => Ok(value),
             None => self.load_row(key, mode),
-        }
-    }
-
-    fn get_in_group(&self, key: &[u8], prefix_length: usize, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
-        match self.find_resident_row(key) {
-            Some(value) => Ok(value),
-            None => self.load_group(&key[..prefix_length], mode).and_then(|()| self.get(key, mode)),
         }
     }
 

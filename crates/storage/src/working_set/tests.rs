@@ -62,10 +62,15 @@ fn read_every_version_like_the_model_or_miss() {
                     let length = *[0, 1, 1, 1, 50, 50, 500, 9000].choose(random).unwrap();
                     let value =
                         random.random_bool(put_probability).then(|| Bytes::from(step.to_le_bytes().repeat(length)));
+                    let insertion = match random.random_range(0..20) {
+                        0 => Insertion::Never,
+                        1..4 => Insertion::WithinEmptyGap,
+                        _ => Insertion::Always,
+                    };
                     if seed % 2 == 0 {
                         resident.keep_replaced_row(&key, versions.len() as Version);
                     }
-                    resident.write_row(&key, value.as_deref(), versions.len() as Version, random.random_bool(0.9));
+                    resident.write_row(&key, value.as_deref(), versions.len() as Version, insertion);
                     versions.push(versions[versions.len() - 1].alter(|_| value, key));
                 }
                 2 | 3 if seed % 3 == 0 => {
@@ -123,7 +128,7 @@ fn keep_excerpts_of_read_and_of_evicted_values_until_a_read_needs_more() {
     let excerpt = build_excerpt(&[], &value).map(Bytes::from);
     assert_eq!(resident.get_excerpt(&[1], ANY_EXCERPT, 0), None);
     resident.add_excerpt(&[1], Some(&value), ANY_EXCERPT, 0);
-    resident.write_row(&[2], Some(&value), 1, true);
+    resident.write_row(&[2], Some(&value), 1, Insertion::Always);
     evict_large_values(&mut resident);
     assert!(resident.get_memory_bytes() < 5000, "memory_bytes={}", resident.get_memory_bytes());
     for key in [[1], [2]] {
@@ -140,7 +145,12 @@ fn keep_only_the_rows_that_reads_still_use() {
     let newest_rows = ScanRange { start: &[1], end: &[2], is_reverse: true, limit: 5 };
     assert!(resident.add_scan(newest_rows, &[], 0));
     for version in 1..1000 {
-        resident.write_row(&[&[1][..], &Version::to_be_bytes(version)].concat(), Some(&value), version, true);
+        resident.write_row(
+            &[&[1][..], &Version::to_be_bytes(version)].concat(),
+            Some(&value),
+            version,
+            Insertion::Always,
+        );
         for _ in 0..32 {
             let mut rows = Vec::new();
             assert!(resident.scan(newest_rows, version, &mut rows), "version={version}");
@@ -169,8 +179,8 @@ fn an_old_snapshot_finds_a_replaced_row_and_a_gap_after_a_newer_row() {
     assert!(resident.add_scan(ScanRange { start: &[1], end: &[2], is_reverse: false, limit: 9 }, &rows, 0));
     for version in 1..20 {
         resident.keep_replaced_row(&[1, 0], version.into());
-        resident.write_row(&[1, 0], Some(&[version]), version.into(), true);
-        resident.write_row(&[1, version], Some(&[]), version.into(), true);
+        resident.write_row(&[1, 0], Some(&[version]), version.into(), Insertion::Always);
+        resident.write_row(&[1, version], Some(&[]), version.into(), Insertion::Always);
     }
     for version in 0..20 {
         assert_eq!(resident.get(&[1, 0], version.into()), Some(Some(vec![version].into())));
@@ -182,9 +192,14 @@ fn an_old_snapshot_finds_a_replaced_row_and_a_gap_after_a_newer_row() {
 fn evict_the_large_value_that_is_not_read_before_the_one_that_is() {
     let (mut resident, mut hit_rates) = (ResidentRows::new(1 << 20), HitRates::default());
     let [read_key, unread_key] = [[1, 0], [2, 0]];
-    resident.write_row(&read_key, Some(&[7; 8000]), 1, true);
+    resident.write_row(&read_key, Some(&[7; 8000]), 1, Insertion::Always);
     for version in 1..100 {
-        resident.write_row(&[&unread_key[..], &[version]].concat(), Some(&[7; 1000]), version.into(), true);
+        resident.write_row(
+            &[&unread_key[..], &[version]].concat(),
+            Some(&[7; 1000]),
+            version.into(),
+            Insertion::Always,
+        );
         assert!(resident.get(&read_key, version.into()).is_some(), "version={version}");
         resident.evict_cold_rows(&mut hit_rates, 1, 20_000.0);
     }

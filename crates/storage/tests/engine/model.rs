@@ -214,7 +214,7 @@ impl Simulation {
         for _ in 0..if pending_chunks.is_empty() { 20 } else { 0 } {
             let (start, end) = (self.generate_key(), self.generate_key());
             assert_eq!(read_in_either_mode(|mode| snapshot.get(&start, mode)).as_ref(), rows.get(&start));
-            let value = read_in_either_mode(|mode| snapshot.get_in_group(&end, end.len().min(1), mode));
+            let value = read_in_either_mode(|mode| snapshot.get(&end, mode));
             assert_eq!(value.as_ref(), rows.get(&end));
             let (is_reverse, limit) = (self.random.random(), *[0, 1, 7, 300].choose(&mut self.random).unwrap());
             let range = ScanRange { start: &start, end: &end, is_reverse, limit };

@@ -58,7 +58,7 @@ fn check_random_reads(snapshot: &dyn Snapshot, rows: &Rows, random: &mut SmallRn
         check_excerpt(snapshot, rows, &generate_key(random), random.random_bool(0.8));
         let (start, end) = (generate_key(random), generate_key(random));
         assert_eq!(snapshot.get(&start, ReadMode::Blocking).unwrap().as_ref(), rows.get(&start));
-        assert_eq!(snapshot.get_in_group(&end, 1, ReadMode::Blocking).unwrap().as_ref(), rows.get(&end));
+        assert_eq!(snapshot.get(&end, ReadMode::Blocking).unwrap().as_ref(), rows.get(&end));
         let range =
             ScanRange { start: &start, end: &end, is_reverse: random.random(), limit: random.random_range(1..9) };
         let mut expected = Vec::from_iter(rows.clone().into_iter().filter(|(key, _)| (&start..&end).contains(&key)));

@@ -36,20 +36,7 @@ impl ResidentRows {
     pub fn evict_cold_rows(&mut self, hit_rates: &mut HitRates, use_count: u16, max_cost: f32) -> f32 {
         let mut sweep = Sweep { hit_rates, use_count, max_cost, highest_kept_cost: 0.0 };
         prefetch_memory(&*self.entries);
-        // Every use reads some row of the pinned range, and one miss loads all of them.
-        let pinned_indexes = self.find_pinned_entries();
-        let pinned_bytes = self.entries[pinned_indexes].iter().map(|entry| self.get_entry_bytes(entry)).sum::<usize>();
-        let is_pinned_kept = sweep.should_keep(pinned_bytes as f32);
-        self.retain_entries(|rows, index, has_lower_gap| {
-            if rows.pinned_prefixes.contains(&rows.entries[index].prefix) {
-                is_pinned_kept
-            } else {
-                rows.sweep_entry(index, has_lower_gap, &mut sweep)
-            }
-        });
-        if !is_pinned_kept {
-            self.unpin_range();
-        }
+        self.retain_entries(|rows, index, has_lower_gap| rows.sweep_entry(index, has_lower_gap, &mut sweep));
         self.large_values.release_free_slots();
         self.release_spare_capacity();
         if use_count <= MAX_OBSERVED_USE_COUNT {
@@ -57,14 +44,6 @@ impl ResidentRows {
         }
         self.history.take_if(|_| use_count == 0);
         if self.history.is_some() { f32::INFINITY } else { sweep.highest_kept_cost }
-    }
-
-    fn find_pinned_entries(&self) -> std::ops::Range<usize> {
-        let find_index = |prefix| self.entries.partition_point(|entry| entry.prefix < prefix);
-        if self.pinned_prefixes.is_empty() {
-            return 0..0;
-        }
-        find_index(self.pinned_prefixes.start)..find_index(self.pinned_prefixes.end)
     }
 
     fn get_entry_bytes(&self, entry: &Entry) -> usize {
@@ -175,7 +154,7 @@ impl ResidentRows {
             let entry = rows.entries[index];
             let idle_bytes = usize::from(entry.idle_count) * (rows.get_entry_bytes(&entry) + size_of::<Entry>());
             rows.entries[index].idle_count = entry.idle_count.saturating_add(1);
-            idle_bytes <= MAX_IDLE_BYTES || rows.pinned_prefixes.contains(&entry.prefix)
+            idle_bytes <= MAX_IDLE_BYTES
         });
         self.entries.shrink_to(2 * self.entries.len() + MIN_GROWTH_ENTRY_COUNT);
         if self.data.capacity() > (self.row_bytes + MIN_GROWTH_BYTES) / 2 * 3 {

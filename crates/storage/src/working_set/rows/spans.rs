@@ -2,7 +2,6 @@
 
 use super::{Entry, ResidentRows, RowState};
 use crate::ExcerptBuilder;
-use std::ops::Range;
 
 /// Consecutive entries whose gaps are empty, or a single entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,17 +38,6 @@ impl ResidentRows {
         self.build_excerpt = Some(build);
         for index in start..end {
             self.excerpt_large_value(index, build);
-        }
-    }
-
-    pub fn get_pinned_prefixes(&self) -> Range<u128> {
-        self.pinned_prefixes.clone()
-    }
-
-    /// Does nothing if a range is pinned already.
-    pub fn adopt_pinned_prefixes(&mut self, prefixes: Range<u128>) {
-        if self.pinned_prefixes.is_empty() {
-            self.pinned_prefixes = prefixes;
         }
     }
 }
