@@ -3,8 +3,11 @@
 use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::error::{ArchiveError, Result};
 use crate::history::{History, Stream, read_streams};
-use crate::layout::{CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_partition_path};
+use crate::layout::{
+    CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_database_path, build_partition_path,
+};
 use crate::object_store::{Bucket, ObjectStoreFactory};
+use crate::ownership::LogOwners;
 use crate::restore::{RestoreReader, RestoreSource};
 use crate::retention::{list_logs, read_expired_time, read_log_objects, split_results};
 use crate::siblings::Siblings;
@@ -48,7 +51,8 @@ pub struct RegionReader {
     undated_periods: UndatedPeriods,
     expired_time: CommitTime,
     /// The copies that the clusters which have used the archive have left, the newest first.
-    catalogs: Vec<CatalogBackup>,
+    catalogs: Vec<(LogId, CatalogBackup)>,
+    owners: LogOwners,
     damaged_catalogs: Vec<ArchiveError>,
     siblings: Siblings,
 }
@@ -76,6 +80,11 @@ impl RegionReader {
         let logs = list_logs(&bucket)?;
         let closed_logs = read_log_objects::<()>(&bucket, &logs, "closed")?.into_keys().collect();
         let (heads, damaged_heads) = split_results(read_log_objects(&bucket, &logs, "head")?);
+        let owners = LogOwners::read_owners(&bucket, &logs)?;
+        // Release 0.4.0 does not record what has expired, but a log's horizon is older than the retention.
+        let unowned_heads = heads.iter().filter(|(log, _)| owners.is_written_by(**log, &[]).is_none());
+        let horizons = unowned_heads.map(|(_, head): (_, &LogHead)| head.horizon);
+        let expired_time = horizons.fold(read_expired_time(&bucket)?, CommitTime::max);
         let (mut catalogs, damaged_catalogs) =
             split_results::<(i64, CatalogBackup)>(read_log_objects(&bucket, &logs, CATALOG_OBJECT)?);
         let (schema_copies, damaged_schemas) =
@@ -86,8 +95,8 @@ impl RegionReader {
             let (catalog_time_ms, catalog) = catalogs.entry(log).or_default();
             (*catalog_time_ms, catalog.schemas) = (time_ms.max(*catalog_time_ms), schemas);
         }
-        let mut catalogs = Vec::from_iter(catalogs.into_values());
-        catalogs.sort_by_key(|(time_ms, _)| std::cmp::Reverse(*time_ms));
+        let mut catalogs = Vec::from_iter(catalogs);
+        catalogs.sort_by_key(|(_, (time_ms, _))| std::cmp::Reverse(*time_ms));
         let candidates = candidate_regions.iter().map(|region| (url.to_owned(), region.clone()));
         let mut locations = BTreeSet::from_iter(candidates.chain(other_locations.iter().cloned()));
         locations.extend(listed_locations);
@@ -103,8 +112,9 @@ impl RegionReader {
         Ok(Self {
             siblings,
             undated_periods: read_undated_periods(&bucket, heads.clone(), Some(now_ms))?,
-            expired_time: read_expired_time(&bucket)?,
-            catalogs: catalogs.into_iter().map(|(_, backup)| backup).collect(),
+            expired_time,
+            catalogs: catalogs.into_iter().map(|(log, (_, backup))| (log, backup)).collect(),
+            owners,
             damaged_catalogs: damaged_catalogs.into_values().chain(damaged_schemas.into_values()).collect(),
             bucket,
             archive,
@@ -115,13 +125,13 @@ impl RegionReader {
     }
 
     /// Returns why `list_databases` may omit a database that existed at `point`.
-    pub fn explain_omissions(&self, point: RestorePoint) -> Option<String> {
+    pub fn explain_omissions(&self, point: RestorePoint, target_nonces: &[u64]) -> Option<String> {
         let mut open_heads = self.heads.iter().filter(|(log, _)| !self.closed_logs.contains(log));
         let expired_time_ms = self.expired_time.to_unix_ms();
         if matches!(point, RestorePoint::Time(time_ms) if time_ms < expired_time_ms) {
             let time = bson::DateTime::from_millis(expired_time_ms);
-            Some(format!("some that existed before {time} have expired from the archive"))
-        } else if open_heads.any(|(_, head)| !head.has_all_databases) {
+            Some(format!("some that existed before {time} may have expired from the archive"))
+        } else if open_heads.any(|(log, head)| !head.has_all_databases && !self.is_target_log(*log, target_nonces)) {
             Some("the archive was still receiving the first copies of some".to_owned())
         } else {
             self.damaged_heads
@@ -131,9 +141,32 @@ impl RegionReader {
         }
     }
 
-    /// Returns the copies of the catalog, the newest first, and the errors of the damaged ones.
-    pub fn get_catalogs(&self) -> (&[CatalogBackup], &[ArchiveError]) {
-        (&self.catalogs, &self.damaged_catalogs)
+    /// Returns whether the target cluster has written `log`, beside an open log of another cluster.
+    fn is_target_log(&self, log: LogId, target_nonces: &[u64]) -> bool {
+        let is_own = |log: LogId| self.owners.is_written_by(log, target_nonces) == Some(true);
+        is_own(log) && self.heads.keys().any(|other| !is_own(*other) && !self.closed_logs.contains(other))
+    }
+
+    /// Returns the copies of the catalog, the newest first. Those of the target, which has `target_nonces`, are last.
+    pub fn list_catalogs(&self, target_nonces: &[u64]) -> Vec<&CatalogBackup> {
+        let mut catalogs = Vec::from_iter(&self.catalogs);
+        catalogs.sort_by_cached_key(|(log, _)| self.is_target_log(*log, target_nonces));
+        catalogs.into_iter().map(|(_, catalog)| catalog).collect()
+    }
+
+    /// Returns the newest copy of the catalog of the cluster that has written `log`, if the archive records that.
+    pub fn find_writer_catalog(&self, log: LogId) -> Option<&CatalogBackup> {
+        self.catalogs.iter().find(|(other, _)| self.owners.has_same_writer(log, *other)).map(|(_, catalog)| catalog)
+    }
+
+    /// Returns the errors of the damaged copies of the catalog.
+    pub fn get_catalog_errors(&self) -> &[ArchiveError] {
+        &self.damaged_catalogs
+    }
+
+    /// Returns what `ArchivedDatabase` has in place of `name` if the objects of that name are damaged.
+    pub fn build_directory(&self, name: &str) -> String {
+        build_database_path(&self.bucket.master_key, name)
     }
 
     /// Returns the databases of `partition` that existed in the region at `point`, or may have.
