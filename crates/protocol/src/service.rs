@@ -46,7 +46,7 @@ pub enum WritePressure {
     Elevated,
     /// Unwritten changes approach their bound: databases that write much must leave the rest to the others.
     LowMemory,
-    /// A voter behind a slow link is absent: new commits must wait briefly, but those in progress continue.
+    /// A follower gains too slowly, or is absent behind a slow link: new commits must wait briefly, but those in progress continue.
     Throttled,
     /// Their backlog is at its bound: new writes must wait or be rejected.
     Overloaded,
