@@ -41,10 +41,13 @@ take 1%. We found no avoidable piece above 1% outside the storage engine, and ch
 
 ## Training
 
-The compiler optimizes code that the training has not reached for size. So `scripts/train_profile.py` runs four clusters, for 104 s in all: small databases with
+The compiler optimizes code that the training has not reached for size. So `scripts/train_profile.py` runs four clusters, for about 110 s in all: small databases with
 journals and slow clients, aged ones under memory pressure, a stock driver's statements with TLS and an archive, and moves. None has a benchmark's sizes.
 
 - The launcher kills a node 1 s after `SIGTERM`, and fronts with vanished clients drain for longer. They then wrote no profile, which would have made
   all of the front cold without any error. The training now stops the nodes itself, and fails if one has written nothing.
 - The prototype needed a third build for an uninstrumented generator, and so left `hearthdb bench` cold. Its profile now counts a tenth.
-- Each of the two builds takes about 22 minutes of CPU time.
+- `scripts/benchmark_queries.py` served as the check on untrained queries, against a `quick` build, once each. The first training had no phrase search and no large value.
+  A search for an absent phrase in 40 MB then took 76 and 84 ms instead of 30 and 34, and a GridFS download 320 instead of 146. With both in the training, they took 44 and 31 ms
+  against 36 and 44, and 137 against 156. **So a loop that the training misses can be 2.5 times slower.** Geospatial queries, collations, validators, backups and failovers are not trained.
+- The script takes 47 minutes of CPU time, and took 9 min 43 s on 32 busy cores.
