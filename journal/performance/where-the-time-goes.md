@@ -1,6 +1,53 @@
 # Where the time goes
 
-## The main job in one region
+## Databases of the real size
+
+[`real`](../../docs/operations/benchmark.md#data-shapes) has 2,000 databases of 4 MB and 29 MiB per store. All runs are release builds, with the servers on 9 cores of an
+idle 32-core AMD EPYC virtual machine, and 400 connections. Each loaded new data, took 45 s of saturation, checked every reply, and reconciled the counters at the end.
+
+```bash
+scripts/benchmark_main_job.py real --preload-seconds 45 --rates max:15,8000:15,5000:10,max:12:evicted --runs 1 --details
+```
+
+### Before
+
+Three alternating runs of 0.4.0 (3436c0fc) and of 886717bd, which has only bug fixes beyond it.
+
+| | Saturated, /s | p99 at 8,000/s, ms | p99 at 5,000/s, ms | Evicted, saturated, /s |
+| --- | --- | --- | --- | --- |
+| 3436c0fc | 12,889; 12,288; 11,579 | 17.4; 24.3; 20.2 | 10.4; 9.6; 9.6 | 4,747; 4,533; 4,973 |
+| 886717bd | 12,567; 11,899; 11,467 | 21.9; 25.5; 35.8 | 11.3; 9.8; 12.2 | 4,561; 4,738; 4,279 |
+
+The next table is the second run of 886717bd. Thread times are from `schedstat`, and the workers' steps from the loop's metrics. No request was traced, so
+it has no phases of a transaction; those of `wide` are [below](#the-main-job-on-wide).
+
+| | 8,000/s | Saturated | Evicted, saturated | The limit |
+| --- | --- | --- | --- | --- |
+| **Transactions/s** | 8,003 | 11,899 | 4,738 | 90,000 |
+| Latency at 50% and 99%, ms | 7.0, 25.5 | 30.2, 99.0 | 67.8, 277 | About 3 |
+| **Per transaction** | | | | |
+| Misses of a working set; sets loaded | 3.9; 0.29 | 3.8; 0.30 | 8.5; 0.43 | 0.15; 0 |
+| Blocks read and decompressed | 19.9 | 21.0 | 34.2 | 0.15, or 2 without memory |
+| Disk reads, and their KB | 0 | 0 | 12.2, 181 | 0.15, 0.6; or 2, 8 without memory |
+| KB written on three replicas: segments; with the log | 9.5; 14 | 9.0; 13 | 9.8; 14 | 1.7; 5.2 |
+| **Time per transaction, us** | | | | |
+| Store workers: requests, loads and other events, flush, sockets | 97, 103, 52, 90 | 148, 50, 20, 26 | 140, 70, 369, 37 | 23 in all |
+| Front workers, without polling | 231 | 153 | 201 | 63 |
+| Checkpoints and merges; the allocator's thread; log threads | 122; 19; 35 | 116; 18; 12 | 282; 24; 14 | 10; 0; 3 |
+| **Threads, in % of their time** | | | | |
+| 3 store workers: requests and events, flush, socket calls, polling | 53, 14, 24, 9 | 79, 8, 10, 3 | 33, 58, 6, 2 | |
+| 4 front workers: busy, polling, run queue, blocked | 46, 49, 3, 2 | 46, 36, 7, 11 | 24, 38, 7, 31 | |
+| 3 log threads: in a write or sync | 68 | 90 | 68 | |
+| Background threads, in cores: computing, kernel, run queue | 0.65, 0.33, 0.58 | 0.93, 0.45, 0.56 | 0.61, 0.73, 1.04 | |
+
+**How the limit was counted.** CPU time is that of `wide` below. By the mix's shares, a transaction reads 6.3 KB of rows in 2.0 key ranges, so a store without memory needs 2 reads of 4 KB.
+The rows that nearly all transactions use (profile, habits, newest check-ins, ten newest entries) take 26 KB, which fits the 46 KB of a database. Only edits (10%) and reviews (5%) must then read.
+A transaction applies 3.4 KB on the three replicas together, which are written once to the log and once, compressed by half, to a segment.
+
+**Why the slowest 1% were slowest.** The stores' workers were 91 to 98% busy in every column, and the fronts at most half. At saturation the latency is the queue of 400 connections for those three threads.
+Evicted, a worker's flush took 350 us more than cached, and its kernel time 210 us more, to submit 12 reads. The disk answered each in 0.22 ms, and no worker waited for it.
+
+## The main job on `wide`
 
 `wide` at full size (100,000 databases), commit 88564083, default settings, all servers on 9 cores of an otherwise idle 32-core AMD EPYC
 virtual machine. One run: 62 s of saturation by 1,000 connections, of which the last 12 s were traced, and then 30 s at 25,000/s. Other hosts of the same
