@@ -383,7 +383,7 @@ impl CheckpointWriter<'_> {
         self.prepare_reads(image)?;
         let reader = self.shard.directory.resources.get_reader(ReadMode::Blocking);
         let get_value = |key: &[u8]| reader.get(image.get_runs(), key);
-        image.live_bytes = estimate_new_size_bytes(image.live_bytes, rows, self.sizes.merge_step_bytes, get_value)?;
+        image.live_bytes = estimate_new_size_bytes(image.live_bytes, rows, &self.sizes, get_value)?;
         let mut raw_bytes = rows.get_size_bytes();
         let run_count = policy::count_runs_to_merge(image, raw_bytes, delta_action != DeltaAction::Keep, &self.sizes);
         let (merged_runs, is_oldest) = (&image.runs[..run_count], run_count == image.runs.len());

@@ -78,3 +78,23 @@ fn purge_rewrites_only_the_tables_with_dead_rows() {
     assert!(written_bytes < stored_bytes / 3, "written_bytes={written_bytes} stored_bytes={stored_bytes}");
     assert_eq!(driver.read_keyspace(KEYSPACE.0).unwrap().len(), GROUPS.len() * 1310);
 }
+
+#[test]
+fn checkpoint_of_a_few_overwrites_reads_no_replaced_row_with_a_small_budget() {
+    let (disk, mut random) = (MemoryFileSystem::new(0), SmallRng::seed_from_u64(0));
+    let mut driver = Driver::open(get_options(&disk, 8 << 20));
+    let mut put_rows = |driver: &mut Driver, row_step: usize, value_bytes: usize| {
+        for row in (0..2000).step_by(row_step) {
+            let value = generate_bytes(&mut random, value_bytes);
+            driver.apply_batch(|batch| batch.put(KEYSPACE, &encode_key(1, row), &value));
+        }
+        driver.write_checkpoint();
+    };
+    put_rows(&mut driver, 1, VALUE_BYTES);
+    let initial_count = disk.get_read_count();
+    put_rows(&mut driver, 50, 50);
+    let read_count = disk.get_read_count() - initial_count;
+    assert!(read_count < 10, "read_count={read_count}");
+    let estimate = driver.engine.get_snapshot(SHARD, KEYSPACE).estimate_size_bytes(ReadMode::Blocking).unwrap();
+    assert!((1_980_000..2_040_000).contains(&estimate), "estimate={estimate}");
+}
