@@ -7,7 +7,7 @@
 
 mod prefault;
 
-use hearthdb_storage::HeapMeter;
+use hearthdb_storage::{HeapMeter, MIN_PROCESS_BYTES};
 use prefault::Prefaulter;
 use std::ffi::{CStr, c_char, c_uint};
 use std::ptr::null_mut;
@@ -73,13 +73,15 @@ fn read_allocated_bytes() -> usize {
 }
 
 /// Starts a thread that returns free pages to the kernel without the delay whenever the process exceeds `budget_bytes`
-/// by an eighth. Full caches alone reach the budget, and purging then would cause page faults at all times.
+/// by an eighth. Full caches alone reach the budget, and purging then would cause page faults at all times. So would
+/// a budget below `MIN_PROCESS_BYTES`, which therefore counts as that.
 ///
 /// An arena reuses only its own free pages, so within the delay a store would grow to the sum of the peaks of all arenas.
 /// The thread also updates `meter`, so that the storage engine's caches shrink.
 pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
     let (mut measured_resident_bytes, mut skipped_check_count) = (0, 0);
     let mut prefaulter = Prefaulter::new(budget_bytes);
+    let budget_bytes = budget_bytes.max(MIN_PROCESS_BYTES);
     start_memory_thread(budget_bytes, move || {
         prefaulter.refill_reserves();
         let resident_bytes = hearthdb_runtime::read_resident_bytes()?;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 /// The rest of the budget is for the program, the stacks, and the allocator's metadata and free pages.
 const ALLOCATED_PERCENT: usize = 90;
 /// A process allocates about half of this beside its data, however small the budget is.
-const MIN_PROCESS_BYTES: usize = 128 << 20;
+pub const MIN_PROCESS_BYTES: usize = 128 << 20;
 
 /// A shared handle to the bytes that the process has allocated. Without measurements, as in the simulator, it is 0.
 #[derive(Clone, Debug, Default)]
