@@ -1,9 +1,10 @@
 //! The fixed seeds that every test run covers.
 
+mod coverage;
+
+use coverage::Coverage;
 use hearthdb_base::planted_bug::PlantedBug;
 use hearthdb_simulator::{COVERAGE_COUNTERS, Fault, RunOptions, run_seed, run_seeds};
-use std::collections::BTreeMap;
-use std::ops::Range;
 use strum::VariantArray;
 
 /// Results that the faults and the workload must cause. 462 is overload, and 14031 a full disk.
@@ -29,45 +30,27 @@ const EXPECTED_EVENTS: &[&str] = &[
 ];
 /// The search for a planted bug ends at the first failing seed, so this limit costs time only if the test fails.
 const MAX_SEARCH_SEED_COUNT: u64 = 300;
-/// Only 3% of the seeds have this, and any change of a node shuffles them. So it may occur on a later seed.
-const RARE_EVENT: &str = "Error462";
-
-/// Panics unless all of `seeds` pass, and adds their events to `counts`.
-fn check_seeds(seeds: Range<u64>, options: &RunOptions, counts: &mut BTreeMap<String, u64>) {
-    let mut failures = Vec::new();
-    run_seeds(seeds, options, |seed, result| match result {
-        Ok(report) => report.counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count),
-        Err(problem) => failures.push((seed, problem)),
-    });
-    assert_eq!(failures, []);
-}
 
 #[test]
 fn keep_every_promise_on_fixed_seeds() {
-    let (mut seed_count, mut counts) = (100, BTreeMap::new());
-    check_seeds(0..seed_count, &RunOptions::default(), &mut counts);
-    assert!(counts["Committed"] > 10_000, "the faults starve the workload: {counts:?}");
-    let fault_names = Fault::VARIANTS.iter().map(|fault| format!("{fault:?}"));
-    for name in fault_names.chain(EXPECTED_EVENTS.iter().chain(COVERAGE_COUNTERS).map(ToString::to_string)) {
-        while counts.get(&name).is_none_or(|count| *count == 0) {
-            assert!(name == RARE_EVENT && seed_count < MAX_SEARCH_SEED_COUNT, "{name} never occurred: {counts:?}");
-            check_seeds(seed_count..seed_count + 20, &RunOptions::default(), &mut counts);
-            seed_count += 20;
-        }
-    }
+    let mut coverage = Coverage::check_first_seeds(100, RunOptions::default());
+    assert!(coverage.counts["Committed"] > 10_000, "the faults starve the workload: {:?}", coverage.counts);
+    coverage.require_events(Fault::VARIANTS.iter().map(|fault| format!("{fault:?}")));
+    coverage.require_events(EXPECTED_EVENTS.iter().chain(COVERAGE_COUNTERS));
 }
 
 #[test]
 fn restore_the_committed_state_from_the_archive() {
-    let mut counts = BTreeMap::new();
-    check_seeds(0..30, &RunOptions { has_archive: true, ..RunOptions::default() }, &mut counts);
-    let get_count = |name: &str| counts.get(name).copied().unwrap_or(0);
-    assert!(get_count("ArchiveRestored") > 150, "the faults starve the restores: {counts:?}");
-    for name in
-        ["ArchiveRefused", "ArchiveOutage", "ArchiveUndropped", "ArchiveTimeChecked", "ArchiveLatestChecked", "Moved"]
-    {
-        assert!(get_count(name) > 0, "{name} never occurred: {counts:?}");
-    }
+    let mut coverage = Coverage::check_first_seeds(30, RunOptions { has_archive: true, ..RunOptions::default() });
+    assert!(coverage.counts["ArchiveRestored"] > 150, "the faults starve the restores: {:?}", coverage.counts);
+    coverage.require_events([
+        "ArchiveRefused",
+        "ArchiveOutage",
+        "ArchiveUndropped",
+        "ArchiveTimeChecked",
+        "ArchiveLatestChecked",
+        "Moved",
+    ]);
 }
 
 #[test]
