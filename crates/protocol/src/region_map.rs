@@ -5,7 +5,7 @@
 
 use crate::replication::LogPosition;
 use crate::topology::NodeDescriptor;
-use hearthdb_base::{NodeId, ShardId};
+use hearthdb_base::{Address, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -87,6 +87,13 @@ impl RegionMap {
 
     pub fn get_store(&self, node: NodeId) -> Option<&StoreRecord> {
         self.stores.get(&node).map(|entry| &entry.record)
+    }
+
+    /// Returns the address of every listed replica, so one that hosts several shards occurs several times.
+    pub fn iterate_replica_addresses(&self) -> impl Iterator<Item = Address> {
+        self.shards.iter().flat_map(|(id, shard)| {
+            shard.record.list_nodes().into_iter().map(|node| Address { node, worker: id.worker })
+        })
     }
 
     pub fn compute_delta(&self, base_version: u64) -> RegionMapDelta {

@@ -121,7 +121,8 @@ impl WorkerDirectory {
 
     /// Returns whether the last start was that of a release without bootstrap ids. `verify_identity` changes the result.
     pub fn has_identity_of_version_1(&self) -> bool {
-        IDENTITY_FILE_NAMES.iter().any(|name| self.read_versioned_value::<Identity>(name, 1).is_ok())
+        let read_identity = |name| self.read_versioned_value::<Identity>(name, IDENTITY_VERSION);
+        IDENTITY_FILE_NAMES.into_iter().any(|name| matches!(read_identity(name), Ok((1, _))))
     }
 
     /// Returns `None` if the directory has no identity.
@@ -294,6 +295,7 @@ mod tests {
             write_body(&directory, name, b"\x01\0\0\0\x01n\x01r\x01c\xac\x02");
         }
         for disk in [1, 2] {
+            assert_eq!(directory.has_identity_of_version_1(), disk == 1);
             let [node_name, region_name, cluster_id] = ["n", "r", "c"].map(str::to_owned);
             let identity = Identity { node_name, region_name, cluster_id, disk };
             assert_eq!(directory.verify_identity(identity).unwrap(), DiskId(300));

@@ -4,7 +4,8 @@
 //! therefore tell their peers. One front that reaches this store suffices, so a front with a broken network cannot make
 //! it unready.
 
-use hearthdb_base::Instant;
+use hearthdb_base::{Address, Instant};
+use hearthdb_protocol::region_map::RegionMap;
 use hearthdb_protocol::store::FRONT_HEARTBEAT_INTERVAL;
 use std::time::Duration;
 
@@ -31,8 +32,11 @@ impl FrontReachability {
         is_notice_due
     }
 
-    pub fn record_notice(&mut self, now: Instant) {
-        self.notice_times = Some((self.find_first_notice_time(now).unwrap_or(now), now));
+    /// Fronts send heartbeats only to the replicas that `map` lists. It omits a voter that has left a shard's target
+    /// until the shard reports its membership, which a learner on a dead store postpones.
+    pub fn record_notice(&mut self, map: &RegionMap, own_address: Address, now: Instant) {
+        let expects_heartbeats = map.iterate_replica_addresses().any(|address| address == own_address);
+        self.notice_times = expects_heartbeats.then(|| (self.find_first_notice_time(now).unwrap_or(now), now));
     }
 
     pub fn is_unreachable(&self, now: Instant) -> bool {
@@ -47,17 +51,40 @@ impl FrontReachability {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use hearthdb_base::{NodeId, RegionId, ShardId};
+    use hearthdb_protocol::region_map::{ShardRecord, Versioned};
+
+    const LISTED_ADDRESS: Address = Address { node: NodeId(1), worker: 0 };
+
+    fn get_time(seconds: u64) -> Instant {
+        Instant::default() + Duration::from_secs(seconds)
+    }
+
+    fn record_notices(reachability: &mut FrontReachability, address: Address, times: impl IntoIterator<Item = u64>) {
+        let shard = ShardId { region: RegionId(1), index: 0, worker: LISTED_ADDRESS.worker };
+        let record = ShardRecord { target: [LISTED_ADDRESS.node].into_iter().collect(), ..ShardRecord::default() };
+        let map = RegionMap { shards: [(shard, Versioned { version: 1, record })].into(), ..RegionMap::default() };
+        times.into_iter().for_each(|seconds| reachability.record_notice(&map, address, get_time(seconds)));
+    }
 
     #[test]
     fn report_only_consecutive_notices_without_a_heartbeat() {
-        let get_time = |seconds| Instant::default() + Duration::from_secs(seconds);
         let mut reachability = FrontReachability::default();
-        [0, 10].into_iter().for_each(|seconds| reachability.record_notice(get_time(seconds)));
+        record_notices(&mut reachability, LISTED_ADDRESS, [0, 10]);
         assert!(!reachability.is_unreachable(get_time(10)), "a pause is no evidence");
-        (11..=16).for_each(|seconds| reachability.record_notice(get_time(seconds)));
+        record_notices(&mut reachability, LISTED_ADDRESS, 11..=16);
         assert!(reachability.is_unreachable(get_time(16)));
         assert!(!reachability.is_unreachable(get_time(20)), "the fronts have stopped");
         reachability.record_heartbeat(get_time(17));
         assert!(!reachability.is_unreachable(get_time(17)));
+    }
+
+    #[test]
+    fn expect_no_heartbeat_for_a_replica_that_the_map_omits() {
+        for address in [Address { node: NodeId(2), ..LISTED_ADDRESS }, Address { worker: 1, ..LISTED_ADDRESS }] {
+            let mut reachability = FrontReachability::default();
+            record_notices(&mut reachability, address, 0..=16);
+            assert!(!reachability.is_unreachable(get_time(16)), "{address:?}");
+        }
     }
 }

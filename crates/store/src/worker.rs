@@ -256,7 +256,9 @@ impl StoreWorker {
                     crate::handover::send_to_voters(context, host, &StoreMessage::FrontHeartbeatNotice);
                 }
             }
-            StoreMessage::FrontHeartbeatNotice => self.front_reachability.record_notice(now),
+            StoreMessage::FrontHeartbeatNotice => {
+                self.front_reachability.record_notice(host.get_map(), host.address, now)
+            }
             StoreMessage::LinkReport { silent_members } => {
                 host.replication.record_link_report(context, from.node);
                 host.member_links.record_report(from.node, silent_members, now)

@@ -1,7 +1,6 @@
 //! Lets the stores of the front's region detect that fronts cannot reach them.
 
 use super::FrontWorker;
-use hearthdb_base::Address;
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::store::{FRONT_HEARTBEAT_INTERVAL, StoreMessage};
@@ -15,10 +14,7 @@ impl FrontWorker {
         }
         self.next_heartbeat_time = Some(self.now + FRONT_HEARTBEAT_INTERVAL);
         let Some(map) = self.router.get_region_map(self.shared.settings.region) else { return };
-        let replicas = map.shards.iter().flat_map(|(id, shard)| {
-            shard.record.list_nodes().into_iter().map(|node| Address { node, worker: id.worker })
-        });
-        for address in BTreeSet::from_iter(replicas) {
+        for address in BTreeSet::from_iter(map.iterate_replica_addresses()) {
             context.send_message(address, &Message::Store(StoreMessage::FrontHeartbeat));
         }
     }
