@@ -106,6 +106,16 @@ def restart_and_wait_for_repair(cluster: Cluster, store: str, file_kind: str) ->
     wait_for_layout(cluster, lambda shards: count_data_leaders(shards)[store] == 2, "the store leads again")
 
 
+def test_restart_on_intact_files_reports_no_corruption() -> None:
+    """Otherwise `restart_and_wait_for_repair` takes any restart for the detection of damage."""
+    with run_region() as cluster:
+        store = cluster.list_nodes("store")[0].name
+        cluster.kill_nodes(store)
+        cluster.restart_node(store)
+        wait_until_ready(cluster, store)
+        assert count_corruption_reports(cluster, store) == 0
+
+
 def test_store_behind_the_truncated_log_receives_snapshots() -> None:
     with run_region(*SHORT_LOG_SETTINGS) as cluster:
         databases = create_databases(cluster)
