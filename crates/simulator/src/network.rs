@@ -65,6 +65,8 @@ pub struct Network {
     pub stall_end_times: FxHashMap<NodeIndex, u64>,
     /// When the last job that a slow disk has delayed will run.
     pub last_slow_job_time: u64,
+    /// When the last duplicated or reordered message will arrive.
+    pub last_late_arrival_time: u64,
     queue: BTreeMap<(u64, u64), SimulationEvent>,
     pub event_count: u64,
     node_regions: Vec<usize>,
@@ -82,6 +84,7 @@ impl Network {
             blocked_links: FxHashSet::default(),
             stall_end_times: FxHashMap::default(),
             last_slow_job_time: 0,
+            last_late_arrival_time: 0,
             queue: BTreeMap::new(),
             event_count: 0,
             node_regions,
@@ -147,14 +150,18 @@ impl Network {
             [sender, receiver].map(|node| self.stall_end_times.get(&node).filter(|_| sender != receiver));
         let time = stall_end_times.into_iter().flatten().fold(send_time, |time, end| time.max(*end))
             + self.draw_delay(sender, receiver);
-        let draw_late_time = |random: &mut Random| time + (1 << random.random_range(6..24));
-        let mut arrivals =
-            Vec::from_iter(self.random.random_bool(duplication).then(|| draw_late_time(&mut self.random)));
+        let mut arrivals = Vec::from_iter(self.random.random_bool(duplication).then(|| self.draw_late_arrival(time)));
         if self.random.random_bool(reordering) {
-            arrivals.push(draw_late_time(&mut self.random));
+            arrivals.push(self.draw_late_arrival(time));
         } else {
             arrivals.push(*self.last_arrivals.entry(link).and_modify(|last| *last = time.max(*last)).or_insert(time));
         }
         arrivals
+    }
+
+    fn draw_late_arrival(&mut self, regular_time: u64) -> u64 {
+        let time = regular_time + (1 << self.random.random_range(6..24));
+        self.last_late_arrival_time = self.last_late_arrival_time.max(time);
+        time
     }
 }

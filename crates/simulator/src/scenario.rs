@@ -132,6 +132,9 @@ async fn run_scenario(
 
     simulation.get_world().restart_lost_nodes();
     driver.close_connection();
+    // A write that is still in flight could change the final state after it has been read.
+    let last_arrival_time = simulation.get_world().network.last_late_arrival_time;
+    simulation.sleep_for(last_arrival_time.saturating_sub(simulation.get_time())).await;
     wait_for_recovery(&mut driver).await;
     drain_feeds(&mut driver).await;
     let names = Vec::from_iter(simulation.history.borrow().databases.keys().cloned());
