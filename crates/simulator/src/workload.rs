@@ -150,7 +150,7 @@ impl Client {
                             && failure.has_label("TransientTransactionError")
                     }
                     DISCARDED_SESSION => command.contains_key("abortTransaction"),
-                    _ => self.is_error_expected(code),
+                    _ => self.is_error_expected(code) || self.is_expiry_disputed(failure),
                 };
                 assert!(failure.get_code().is_none_or(is_expected), "unexpected {failure:?}");
                 if self.driver.simulation.draw_bool(0.1) {

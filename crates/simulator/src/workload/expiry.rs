@@ -9,8 +9,17 @@ use bson::{DateTime, Document, doc};
 pub const EXPIRING_COLLECTION: &str = "holds";
 /// Clients use this many of the latest keys.
 const RECENT_KEY_COUNT: usize = 3;
+/// Its code, 96, has other causes too.
+const DISPUTED_EXPIRY_MESSAGE: &str = r#"it is unknown whether documents of collection "holds" have expired"#;
 
 impl Client {
+    /// Returns whether `failure` is the refusal to decide an expiry at a disputed time, and a store's clock has jumped.
+    pub(super) fn is_expiry_disputed(&self, failure: &Failure) -> bool {
+        let Failure::Reply(reply) = failure else { return false };
+        reply.get_str("errmsg").is_ok_and(|message| message.starts_with(DISPUTED_EXPIRY_MESSAGE))
+            && self.driver.simulation.history.borrow().count_wrong_clocks() > 0
+    }
+
     /// Returns the latest expiring keys whose inserts have been acknowledged.
     pub(super) fn list_recent_keys(&self) -> Vec<Key> {
         let history = self.driver.simulation.history.borrow();
