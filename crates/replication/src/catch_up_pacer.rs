@@ -2,6 +2,7 @@
 //!
 //! Each acknowledged byte of such entries earns the groups in which that follower lags `COMMIT_SHARE_PERCENT` of a byte of
 //! new entries, and their commits wait while that credit is used up. The same bytes set the window of the catch-up.
+//! The segments of moves that the follower fetches earn credit too.
 //!
 //! # Invariants
 //! - Nothing is delayed in the first `MIN_PACED_DURATION` of a catch-up, or for a follower that has acknowledged nothing
@@ -74,6 +75,12 @@ impl CatchUpPacer {
         let Some(catch_up) = self.catch_ups.get_mut(&node).filter(|_| size_bytes > 0) else { return };
         catch_up.acknowledgement_time = Some(now);
         catch_up.recent_bytes[1] += size_bytes;
+        self.add_credit(config, node, size_bytes);
+    }
+
+    /// Records that `node` has received `size_bytes` of what it had missed.
+    pub fn add_credit(&mut self, config: &ReplicationConfig, node: NodeId, size_bytes: u64) {
+        let Some(catch_up) = self.catch_ups.get_mut(&node) else { return };
         catch_up.lag_growth_bytes -= size_bytes as i64;
         let earned_bytes = (size_bytes * COMMIT_SHARE_PERCENT / 100) as i64;
         catch_up.credit_bytes = (catch_up.credit_bytes + earned_bytes).min(get_max_credit_bytes(config));

@@ -60,12 +60,12 @@ impl Group {
         nodes.into_iter().any(|node| self.transfer_leadership(shared, node).is_ok())
     }
 
-    /// A follower that has failed in any way delays no commit.
+    /// A follower that has failed in any way delays no commit. Neither does one whose disk is too slow to lead.
     fn is_catch_up_paced(&self, shared: &SharedGroupState, progress: &Progress) -> bool {
         progress.mode == Mode::CatchUp
             && self.shard.is_data()
             && progress.is_reachable(shared)
-            && progress.disk.latency != DiskLatency::Stalled
+            && progress.disk.latency == DiskLatency::Normal
             && progress.disk.space < DiskSpace::Reserve
     }
 

@@ -21,11 +21,17 @@ impl Replication {
         group.is_some_and(|group| group.get_followers().iter().all(|progress| progress.match_index >= index))
     }
 
-    /// Counts a segment that this replica stores like as much entry data: it uses disk space, and a lagging follower of a
-    /// led `shard` must receive it later.
+    /// Counts a segment that this replica stores like as much entry data: it uses disk space, and an absent voter of a
+    /// led `shard` must receive it later. A lagging voter receives it now, and the move waits for that.
     pub fn record_segment(&mut self, shard: ShardId, size_bytes: u64) {
         self.shared.log.add_appended_bytes(size_bytes);
-        self.groups.get(&shard).inspect(|group| group.report_missed_bytes(&mut self.shared, size_bytes as usize));
+        self.groups.get(&shard).inspect(|group| group.report_outages(&mut self.shared, size_bytes as usize));
+    }
+
+    /// Counts a segment that `node` has fetched as progress of its catch-up, whose entries only name that data.
+    pub fn record_served_segment(&mut self, node: NodeId, size_bytes: u64) {
+        let shared = &mut self.shared;
+        shared.catch_up_pacer.add_credit(&shared.config, node, size_bytes);
     }
 
     /// Returns whether a reachable follower of the led `shard` needs a snapshot because an entry is unavailable.

@@ -95,6 +95,32 @@ fn delay_no_commit_for_a_voter_that_fails_during_its_catch_up() {
 }
 
 #[test]
+fn delay_no_commit_for_a_voter_whose_disk_is_too_slow_to_lead() {
+    let mut cluster = create_lagging_voter(400);
+    let initial_match_index = cluster.get_status(A, DATA_SHARD).unwrap().followers[1].match_index;
+    let pressures = write_for(&mut cluster, 8000);
+    assert!(cluster.get_status(A, DATA_SHARD).unwrap().followers[1].match_index > initial_match_index);
+    assert!(!pressures.contains(&WritePressure::Throttled));
+}
+
+#[test]
+fn delay_no_commit_for_the_segments_of_new_moves() {
+    let mut cluster = create_lagging_voter(50);
+    cluster.advance_time(2000);
+    cluster.update_replication(A, |replication| replication.record_segment(DATA_SHARD, 64 << 20));
+    assert_eq!(write_for(&mut cluster, STEP_MS), [WritePressure::Elevated]);
+}
+
+#[test]
+fn delay_no_commit_for_a_voter_that_gains_by_fetching_segments() {
+    let mut cluster = create_lagging_voter(50);
+    for _ in 0..40 {
+        cluster.update_replication(A, |replication| replication.record_served_segment(C, 1 << 20));
+        assert!(!write_for(&mut cluster, 100).contains(&WritePressure::Throttled));
+    }
+}
+
+#[test]
 fn stop_delaying_commits_for_a_voter_that_cannot_gain() {
     let mut cluster = create_lagging_voter(5);
     // The commits that are admitted every 500 ms exceed this rate of 100 kB/s.

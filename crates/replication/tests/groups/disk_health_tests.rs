@@ -285,7 +285,14 @@ fn get_data_pressure(cluster: &Cluster, leader: NodeId, shard_index: u32) -> Wri
 fn keep_moves_paused_while_a_voter_without_long_syncs_lags() {
     let mut cluster = create_data_shards_with_slow_voter();
     maintain_lag(&mut cluster, 6000);
-    assert!(get_data_pressure(&cluster, A, 2) >= WritePressure::Elevated);
+    // Moves may run for 0.5 s in every 5 s. A single sample could also be `Throttled` by the catch-up alone.
+    let mut unpaused_count = 0;
+    for _ in 0..50 {
+        maintain_lag(&mut cluster, 100);
+        assert!(cluster.get_process(A).unwrap().replication.list_pacing_voters(get_shard(2)).contains(&C));
+        unpaused_count += u32::from(get_data_pressure(&cluster, A, 2) == WritePressure::None);
+    }
+    assert!(unpaused_count <= 5, "unpaused_count={unpaused_count}");
 }
 
 #[test]

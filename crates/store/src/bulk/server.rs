@@ -61,6 +61,7 @@ impl SegmentServer {
         match *output.downcast::<Result<Vec<Bytes>, ReadError>>().expect("the job reads a segment") {
             Ok(pieces) => {
                 counter!("hearthdb_store_served_segments_total").increment(1);
+                host.replication.record_served_segment(node, id.size_bytes);
                 send_message(context, host, node, shard, SegmentMessage::Contents { id, pieces });
             }
             Err(ReadError::Corrupt(reason)) => {
