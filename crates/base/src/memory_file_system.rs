@@ -40,6 +40,7 @@ struct Disk {
     full_disk_error: ErrorKind,
     written_bytes: u64,
     read_count: u64,
+    prefetched_bytes: u64,
 }
 
 /// Clones share one disk.
@@ -70,6 +71,7 @@ impl MemoryFileSystem {
             full_disk_error: ErrorKind::StorageFull,
             written_bytes: 0,
             read_count: 0,
+            prefetched_bytes: 0,
         };
         Self { disk: Arc::new(Mutex::new(disk)) }
     }
@@ -145,6 +147,11 @@ impl MemoryFileSystem {
     /// Returns the number of reads so far, including those that missed the page cache.
     pub fn get_read_count(&self) -> u64 {
         self.lock_disk().read_count
+    }
+
+    /// Returns the total length of the arguments of `prefetch_range` so far.
+    pub fn get_prefetched_bytes(&self) -> u64 {
+        self.lock_disk().prefetched_bytes
     }
 
     /// With `false`, `punch_hole` fails with `Unsupported`.
@@ -452,6 +459,12 @@ impl File for MemoryFile {
         }
         drop(disk);
         self.read_exact_at(buffer, offset).map(|()| true)
+    }
+
+    fn prefetch_range(&self, _offset: u64, length: u64) {
+        if let Ok(mut disk) = self.lock_disk() {
+            disk.prefetched_bytes += length;
+        }
     }
 
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {

@@ -136,6 +136,11 @@ impl BlockCache {
         Ok(Cow::Owned(block))
     }
 
+    /// `offset` is relative to `table`.
+    pub fn contains_block(&self, table: &Table, offset: u64) -> bool {
+        self.blocks.contains_key(&(table.cache_id, table.offset.saturating_add(offset)))
+    }
+
     /// Returns the block that is stored at `range` of `table`, and decodes to about `raw_bytes`.
     pub fn get_block(
         &self,

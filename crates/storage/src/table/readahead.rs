@@ -19,7 +19,7 @@ const TABLE_STEP_COUNT: u32 = 12;
 pub(crate) struct Readahead {
     /// The index of the last block plus 1, or 0 before the first read.
     block_number: AtomicU32,
-    /// The consecutive steps in one direction. Negative if they descend.
+    /// The consecutive steps in one direction, without those to a block in the block cache. Negative if they descend.
     step_count: AtomicI32,
     /// A sequence in the previous table has prefetched all of this one.
     is_prefetched: AtomicBool,
@@ -32,9 +32,9 @@ impl Clone for Readahead {
 }
 
 impl Readahead {
-    /// Returns the new `step_count`, or 0 if the block is the same as before.
+    /// Returns the new `step_count`, or 0 if the block is the same as before or cached.
     #[inline]
-    fn count_step(&self, block_index: usize) -> i32 {
+    fn count_step(&self, block_index: usize, is_cached: impl FnOnce() -> bool) -> i32 {
         let (previous_number, number) = (self.block_number.load(Relaxed), block_index as u32 + 1);
         if number == previous_number {
             return 0;
@@ -45,6 +45,11 @@ impl Readahead {
             _ => 0,
         };
         self.block_number.store(number, Relaxed);
+        // The page cache may have evicted what the block cache has, so a prefetch would read the disk for nothing.
+        if step_count != 0 && is_cached() {
+            self.step_count.store(step_count - step_count.signum(), Relaxed);
+            return 0;
+        }
         self.step_count.store(step_count, Relaxed);
         step_count
     }
@@ -52,9 +57,15 @@ impl Readahead {
 
 /// Precedes the read of a block of `run[table_index]`, which lies at `stored_range` of that table. Does not block.
 #[inline]
-pub(super) fn record_block(run: &[Table], table_index: usize, block_index: usize, stored_range: &Range<u64>) {
+pub(super) fn record_block(
+    run: &[Table],
+    table_index: usize,
+    block_index: usize,
+    stored_range: &Range<u64>,
+    is_cached: impl FnOnce() -> bool,
+) {
     let table = &run[table_index];
-    let step_count = table.readahead.count_step(block_index);
+    let step_count = table.readahead.count_step(block_index, is_cached);
     let (max_bytes, should_prefetch_next) = match step_count.unsigned_abs() {
         WINDOW_STEP_COUNT if table.readahead.is_prefetched.swap(false, Relaxed) => (0, true),
         WINDOW_STEP_COUNT => (WINDOW_BYTES, false),
@@ -118,13 +129,20 @@ mod tests {
     }
 
     fn list_prefetches(block_numbers: impl Iterator<Item = u64>) -> Vec<Range<u64>> {
+        list_prefetches_with_cache(block_numbers, |_| false)
+    }
+
+    fn list_prefetches_with_cache(
+        block_numbers: impl Iterator<Item = u64>,
+        is_cached: impl Fn(u64) -> bool,
+    ) -> Vec<Range<u64>> {
         let (source, stored_bytes) = (Arc::new(PrefetchRecorder::default()), BLOCKS_PER_TABLE * BLOCK_BYTES);
         let summary = TableSummary { stored_bytes, ..TableSummary::default() };
         let run = [0, 1, 2].map(|index| Table::in_memory(summary.clone(), source.clone(), 0, index * stored_bytes));
         for number in block_numbers {
             let (table_index, block_index) = (number / BLOCKS_PER_TABLE, number % BLOCKS_PER_TABLE);
             let stored_range = block_index * BLOCK_BYTES..(block_index + 1) * BLOCK_BYTES;
-            record_block(&run, table_index as usize, block_index as usize, &stored_range);
+            record_block(&run, table_index as usize, block_index as usize, &stored_range, || is_cached(number));
         }
         source.0.lock().unwrap().clone()
     }
@@ -134,6 +152,12 @@ mod tests {
         let repeated_numbers = (0..205).flat_map(|number| [number; 3]);
         assert_eq!(list_prefetches(repeated_numbers), [4..20, 12..100, 100..200, 200..300, 112..200]);
         assert_eq!(list_prefetches((195..300).rev()), [280..296, 200..288, 100..200, 0..100]);
+    }
+
+    #[test]
+    fn cached_blocks_neither_start_a_prefetch_nor_end_a_sequence() {
+        assert_eq!(list_prefetches_with_cache(0..300, |_| true), []);
+        assert_eq!(list_prefetches_with_cache(0..100, |number| number % 2 == 1), [8..24, 24..100, 100..200]);
     }
 
     #[test]

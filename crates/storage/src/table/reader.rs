@@ -47,8 +47,8 @@ impl Reader<'_> {
                 if key < entry.first_key || !filter::may_contain(entry.filter, key_hash) {
                     continue;
                 }
-                record_block(run, table_index, block_index, &entry.stored_range);
-                block = Cow::Owned(self.get_block(table, entry, &mut DecodeBudget::default())?);
+                block =
+                    Cow::Owned(self.get_block(run, table_index, block_index, entry, &mut DecodeBudget::default())?);
             }
             let row_index = block.find_row(key);
             if row_index < block.get_row_count() && block.get_key(row_index) == key {
@@ -58,7 +58,18 @@ impl Reader<'_> {
         Ok(None)
     }
 
-    fn get_block(self, table: &Table, entry: IndexEntry<'_>, budget: &mut DecodeBudget) -> Result<Arc<Block>> {
+    /// `entry` is the row `block_index` of the index of `run[table_index]`.
+    fn get_block(
+        self,
+        run: &[Table],
+        table_index: usize,
+        block_index: usize,
+        entry: IndexEntry<'_>,
+        budget: &mut DecodeBudget,
+    ) -> Result<Arc<Block>> {
+        let table = &run[table_index];
+        let is_cached = || self.cache.contains_block(table, entry.stored_range.start);
+        record_block(run, table_index, block_index, &entry.stored_range, is_cached);
         self.cache.get_block(table, entry.stored_range, entry.raw_bytes, self.mode, budget)
     }
 }
@@ -132,8 +143,7 @@ impl<'t> RemainingBlocks<'t> {
                     if range.is_reverse && entry.first_key >= range.end {
                         continue;
                     }
-                    record_block(self.run, *table_index, block_index, &entry.stored_range);
-                    let block = reader.get_block(&self.run[*table_index], entry, &mut self.budget)?;
+                    let block = reader.get_block(self.run, *table_index, block_index, entry, &mut self.budget)?;
                     return Ok(BlockPosition::find_first_row(Cow::Owned(block), range).map(RunPosition::Loaded));
                 }
             }

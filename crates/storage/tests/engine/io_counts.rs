@@ -60,6 +60,22 @@ fn read_that_misses_the_page_cache_starts_one_read_per_run() {
 }
 
 #[test]
+fn scan_of_cached_blocks_prefetches_nothing() {
+    for is_reverse in [false, true] {
+        let (disk, mut driver, _) = write_runs();
+        let snapshot = driver.engine.get_snapshot(SHARD, KEYSPACE);
+        let count_prefetched_bytes = || {
+            let (range, initial_bytes) =
+                (get_group_range(&[[2], [3]], is_reverse, usize::MAX), disk.get_prefetched_bytes());
+            assert_eq!(copy_borrowed_rows(&*snapshot, range, ReadMode::Blocking).unwrap().len(), 1310);
+            disk.get_prefetched_bytes() - initial_bytes
+        };
+        assert!(count_prefetched_bytes() > 0);
+        assert_eq!(count_prefetched_bytes(), 0);
+    }
+}
+
+#[test]
 fn purge_rewrites_only_the_tables_with_dead_rows() {
     let (disk, mut driver, mut random) = write_runs();
     let (stored_bytes, initial_bytes) = (driver.engine.get_shard_live_bytes(SHARD), disk.get_written_bytes());
