@@ -30,8 +30,8 @@ pub async fn verify_existing_database(
         Some(fields) => (Some(fields.get_i64("incarnation")? as u64), read_restore_source(connection, name).await?),
         None => (None, None),
     };
-    let (plan, source) = match state {
-        ArchivedState::Restorable { plan, source, .. } => (plan, source),
+    let (plan, source, hidden_database) = match state {
+        ArchivedState::Restorable { plan, source, hidden_database, .. } => (plan, source, hidden_database),
         ArchivedState::Departed { database, epoch, reason } => {
             let is_restored = stored.is_some_and(|stored| stored.database == database && stored.epoch >= epoch);
             ensure!(
@@ -44,6 +44,9 @@ pub async fn verify_existing_database(
     };
     // The ids of two clusters differ, so this is the cluster that has written the archive.
     if incarnation == Some(source.database.0) {
+        if let Some(description) = hidden_database.filter(|_| stored.is_none()) {
+            bail!("a new database has its name, but {description}");
+        }
         return Ok(());
     }
     let Some(stored) = stored.filter(|stored| stored.database == source.database) else {

@@ -19,7 +19,7 @@ use hearthdb_client::{Error, retry_request};
 use hearthdb_document::{ErrorCode, StoredSchema};
 use hearthdb_front::build_user_description;
 use hearthdb_protocol::archive::{RestorePoint, validate_url};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -124,14 +124,13 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     // One clock that is behind must not make the archive's times seem to lead. Each restore checks them by a shard's time.
     let now_ms = connection.fetch_front_time().await?.max(DateTime::now()).timestamp_millis();
     let location = (url.clone(), options.region.to_owned());
-    let other_locations = other_archive.clone();
+    let (other_locations, target_nonces) = (other_archive.clone(), fetch_history_nonces(connection).await?);
     let reader = run_blocking(move || {
         let (storage, location) = (ObjectStorage::default(), (location.0.as_str(), location.1.as_str()));
-        RegionReader::open(&storage, location, &region_names, &other_locations, master_key, now_ms)
+        RegionReader::open(&storage, location, &region_names, &other_locations, master_key, target_nonces, now_ms)
     });
     let (reader, summary) = (Arc::new(reader.await?), RefCell::new(Summary::default()));
-    let target_nonces = fetch_history_nonces(connection).await?;
-    let (catalogs, catalog_errors) = (reader.list_catalogs(&target_nonces), reader.get_catalog_errors());
+    let (catalogs, catalog_errors) = (reader.list_catalogs(), reader.get_catalog_errors());
     catalog_errors.iter().for_each(|error| summary.borrow_mut().report_failure("all schemas and users", error));
     let (created_count, cluster_schemas) = create_missing_schemas(connection, &catalogs).await?;
     summary.borrow_mut().schemas = created_count;
@@ -156,6 +155,8 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         (RefCell::new(options.names.clone().unwrap_or_default()), indicatif::ProgressBar::no_length());
     let names_by_directory =
         BTreeMap::from_iter(options.names.iter().flatten().map(|name| (reader.build_directory(name), name)));
+    // Whether the target recovers from a loss of its own, and not from that of another cluster at the URL.
+    let is_target_loss = Cell::new(false);
     let restores = databases.try_for_each_concurrent(options.concurrency, async |ArchivedDatabase { name, state }| {
         let name = names_by_directory.get(&name).map_or(name, |name| name.to_string());
         if options.names.is_some() && !missing_names.borrow_mut().remove(&name) {
@@ -166,7 +167,18 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
             Ok(ArchivedState::Departed { .. }) if *omit_departed => return Ok(()),
             Ok(state) => {
                 let schema = find_archived_schema(&reader, &catalogs, &cluster_schemas, &state);
-                restore_missing_database(connection, &reader, &name, (state, point), &arguments, schema).await
+                let (is_target_database, follows_target_loss) = match &state {
+                    ArchivedState::Restorable { plan, follows_target_loss, .. } => {
+                        (reader.is_target_log(plan.log), *follows_target_loss)
+                    }
+                    ArchivedState::Departed { .. } => (false, false),
+                };
+                let result =
+                    restore_missing_database(connection, &reader, &name, (state, point), &arguments, schema).await;
+                if follows_target_loss || (is_target_database && matches!(result, Ok(Outcome::Restored))) {
+                    is_target_loss.set(true);
+                }
+                result
             }
             Err(error) => Ok(Outcome::Failed(error.to_string())),
         };
@@ -185,11 +197,12 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     for name in missing_names.into_inner() {
         summary.report_failure(&format!("database {name:?}"), "the archive does not have it at that time");
     }
-    if let Some(reason) = reader.explain_omissions(point, &target_nonces).filter(|_| options.names.is_none()) {
+    if let Some(reason) = reader.explain_omissions(point).filter(|_| options.names.is_none()) {
         summary.report_failure("all databases", reason);
     }
+    let catalog = reader.find_target_catalog().filter(|_| is_target_loss.get()).or(catalogs.first().copied());
     // A cluster has at least one user, so a copy without any has only schemas.
-    let catalog = catalogs.first().filter(|catalog| !catalog.users.is_empty());
+    let catalog = catalog.filter(|catalog| !catalog.users.is_empty());
     if options.with_users && catalog.is_none() {
         summary.report_failure("the users", "the newest copy of the catalog in the archive does not have them");
     }

@@ -24,7 +24,7 @@ fn convert_to_last_ms(cutoff: CommitTime) -> i64 {
     cutoff.to_unix_ms() - 1
 }
 
-fn format_time(unix_time_ms: i64) -> String {
+pub(crate) fn format_time(unix_time_ms: i64) -> String {
     bson::DateTime::from_millis(unix_time_ms).try_to_rfc3339_string().unwrap_or_else(|_| format!("{unix_time_ms} ms"))
 }
 
@@ -322,6 +322,15 @@ impl History {
             EndReason::Replaced(database) => Some((database, 1)),
             EndReason::Dropped | EndReason::MovedWithinRegion => None,
         }
+    }
+
+    /// Returns the last stream without an end whose database is not the name's latest, and the streams that follow it.
+    /// Its log has stopped before the name passed on, as after the loss of its shard or its cluster.
+    pub fn find_superseded_stream(&self) -> Option<(&Stream, &[Stream])> {
+        let is_superseded =
+            |pair: &[Stream]| pair[0].end.is_none() && pair[0].descriptor.database != pair[1].descriptor.database;
+        let index = self.streams.windows(2).rposition(is_superseded)?;
+        Some((&self.streams[index], &self.streams[index + 1..]))
     }
 
     /// Returns whether `plan` restores the source of a move, although the target should have uploaded the database by

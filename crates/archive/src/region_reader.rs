@@ -2,9 +2,10 @@
 
 use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::error::{ArchiveError, Result};
-use crate::history::{History, Stream, read_streams};
+use crate::history::{History, Stream, format_time, read_streams};
 use crate::layout::{
-    CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_database_path, build_partition_path,
+    CATALOG_OBJECT, EndReason, LogHead, Origin, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_database_path,
+    build_partition_path,
 };
 use crate::object_store::{Bucket, ObjectStoreFactory};
 use crate::ownership::LogOwners;
@@ -28,17 +29,13 @@ pub enum ArchivedState {
         source: RestoreSource,
         /// The other regions' archives without which a store would not select `plan`.
         other_archives: Vec<RegionArchive>,
+        /// Describes a lost database of the name, if the target has given the name to this one without restoring that.
+        hidden_database: Option<String>,
+        /// Whether the target has written and then lost an earlier database of the name.
+        follows_target_loss: bool,
     },
     /// The name has passed to `database` at `epoch`, by a move or a switch, and no known archive has that copy at that point.
     Departed { database: DatabaseId, epoch: u64, reason: String },
-}
-
-impl ArchivedState {
-    fn from_plan(history: &History, plan: RestorePlan, other_archives: Vec<RegionArchive>) -> Self {
-        let database = history.get_stream(&plan).descriptor.database;
-        let source = RestoreSource { database, epoch: plan.stream.epoch, cutoff: plan.cutoff };
-        Self::Restorable { plan: Box::new(plan), source, other_archives }
-    }
 }
 
 pub struct RegionReader {
@@ -53,6 +50,8 @@ pub struct RegionReader {
     /// The copies that the clusters which have used the archive have left, the newest first.
     catalogs: Vec<(LogId, CatalogBackup)>,
     owners: LogOwners,
+    /// Identify the cluster into which the region is restored.
+    target_nonces: Vec<u64>,
     damaged_catalogs: Vec<ArchiveError>,
     siblings: Siblings,
 }
@@ -68,6 +67,7 @@ impl RegionReader {
         candidate_regions: &[String],
         other_locations: &[(String, String)],
         master_key: SecretKey,
+        target_nonces: Vec<u64>,
         now_ms: i64,
     ) -> Result<Self> {
         let open_archive = |url: &str, region: &str| {
@@ -115,6 +115,7 @@ impl RegionReader {
             expired_time,
             catalogs: catalogs.into_iter().map(|(log, (_, backup))| (log, backup)).collect(),
             owners,
+            target_nonces,
             damaged_catalogs: damaged_catalogs.into_values().chain(damaged_schemas.into_values()).collect(),
             bucket,
             archive,
@@ -125,13 +126,13 @@ impl RegionReader {
     }
 
     /// Returns why `list_databases` may omit a database that existed at `point`.
-    pub fn explain_omissions(&self, point: RestorePoint, target_nonces: &[u64]) -> Option<String> {
+    pub fn explain_omissions(&self, point: RestorePoint) -> Option<String> {
         let mut open_heads = self.heads.iter().filter(|(log, _)| !self.closed_logs.contains(log));
         let expired_time_ms = self.expired_time.to_unix_ms();
         if matches!(point, RestorePoint::Time(time_ms) if time_ms < expired_time_ms) {
             let time = bson::DateTime::from_millis(expired_time_ms);
             Some(format!("some that existed before {time} may have expired from the archive"))
-        } else if open_heads.any(|(log, head)| !head.has_all_databases && !self.is_target_log(*log, target_nonces)) {
+        } else if open_heads.any(|(log, head)| !head.has_all_databases && !self.is_successor_log(*log)) {
             Some("the archive was still receiving the first copies of some".to_owned())
         } else {
             self.damaged_heads
@@ -141,17 +142,27 @@ impl RegionReader {
         }
     }
 
-    /// Returns whether the target cluster has written `log`, beside an open log of another cluster.
-    fn is_target_log(&self, log: LogId, target_nonces: &[u64]) -> bool {
-        let is_own = |log: LogId| self.owners.is_written_by(log, target_nonces) == Some(true);
-        is_own(log) && self.heads.keys().any(|other| !is_own(*other) && !self.closed_logs.contains(other))
+    /// Returns whether the target cluster has written `log`.
+    pub fn is_target_log(&self, log: LogId) -> bool {
+        self.owners.is_written_by(log, &self.target_nonces) == Some(true)
     }
 
-    /// Returns the copies of the catalog, the newest first. Those of the target, which has `target_nonces`, are last.
-    pub fn list_catalogs(&self, target_nonces: &[u64]) -> Vec<&CatalogBackup> {
+    /// Returns whether the target cluster has written `log`, beside an open log of another cluster.
+    fn is_successor_log(&self, log: LogId) -> bool {
+        self.is_target_log(log)
+            && self.heads.keys().any(|other| !self.is_target_log(*other) && !self.closed_logs.contains(other))
+    }
+
+    /// Returns the copies of the catalog, the newest first. Those of the target are last.
+    pub fn list_catalogs(&self) -> Vec<&CatalogBackup> {
         let mut catalogs = Vec::from_iter(&self.catalogs);
-        catalogs.sort_by_cached_key(|(log, _)| self.is_target_log(*log, target_nonces));
+        catalogs.sort_by_cached_key(|(log, _)| self.is_successor_log(*log));
         catalogs.into_iter().map(|(_, catalog)| catalog).collect()
+    }
+
+    /// Returns the newest copy of the target's own catalog.
+    pub fn find_target_catalog(&self) -> Option<&CatalogBackup> {
+        self.catalogs.iter().find(|(log, _)| self.is_target_log(*log)).map(|(_, catalog)| catalog)
     }
 
     /// Returns the newest copy of the catalog of the cluster that has written `log`, if the archive records that.
@@ -202,6 +213,52 @@ impl RegionReader {
         Ok(databases)
     }
 
+    /// Like `History::find_superseded_stream`, but a closed log has ended at a gap and not by a loss.
+    fn find_lost_stream<'a>(&self, history: &'a History) -> Option<(&'a Stream, &'a [Stream])> {
+        history.find_superseded_stream().filter(|(stream, _)| !self.closed_logs.contains(&stream.path.log))
+    }
+
+    /// Describes a lost database that the target has not restored, but has superseded by new databases of its name.
+    fn describe_hidden_database(&self, history: &History, point: RestorePoint) -> Option<String> {
+        let (lost, later_streams) = self.find_lost_stream(history).filter(|_| matches!(point, RestorePoint::Latest))?;
+        let (first, last) = (later_streams.first()?, later_streams.last()?);
+        let is_unrestored =
+            |stream: &Stream| self.is_target_log(stream.path.log) && stream.descriptor.origin != Origin::Switched;
+        let is_hidden = later_streams.iter().all(is_unrestored)
+            && match last.end {
+                // The caller asks a live database whether it is a restored one.
+                None if first.descriptor.database == last.descriptor.database => true,
+                None | Some((_, EndReason::Dropped)) => first.descriptor.origin == Origin::Created,
+                Some(_) => false,
+            };
+        let time_ms = lost.get_last_time().min(first.descriptor.start).to_unix_ms() - 1;
+        is_hidden.then(|| {
+            format!(
+                "the archive also has an earlier database of that name, which has no recorded drop and was not \
+                 restored; --at {} with its name restores that one once the name is free",
+                format_time(time_ms)
+            )
+        })
+    }
+
+    fn build_state(
+        &self,
+        history: &History,
+        (plan, point): (RestorePlan, RestorePoint),
+        other_archives: Vec<RegionArchive>,
+    ) -> ArchivedState {
+        let database = history.get_stream(&plan).descriptor.database;
+        ArchivedState::Restorable {
+            source: RestoreSource { database, epoch: plan.stream.epoch, cutoff: plan.cutoff },
+            plan: Box::new(plan),
+            other_archives,
+            hidden_database: self.describe_hidden_database(history, point),
+            follows_target_loss: self
+                .find_lost_stream(history)
+                .is_some_and(|(lost, _)| self.is_target_log(lost.path.log)),
+        }
+    }
+
     /// Returns `None` if the name had no database at `point`, or one that the restore of another region covers.
     fn find_state(
         &self,
@@ -220,6 +277,9 @@ impl RegionReader {
         let has_started = |stream: &Stream| !matches!(point, RestorePoint::Time(time_ms) if stream.descriptor.start.to_unix_ms() > time_ms);
         let plan = match (history.build_plan(point, 0), head_error) {
             (Err(ArchiveError::NotFound(reason)), _) => {
+                if let Some(description) = self.describe_hidden_database(&history, point) {
+                    return Err(ArchiveError::NotCovered(format!("{reason}, but {description}")));
+                }
                 let Some((database, epoch)) = history.find_successor(point) else { return Ok(None) };
                 let departed = ArchivedState::Departed { database, epoch, reason };
                 if iterate_copies(database, epoch).any(has_started) {
@@ -257,7 +317,7 @@ impl RegionReader {
             RestorePoint::Latest if history.has_stale_move(&plan, last_time_ms) => {
                 "it has moved to a shard whose uploads lack it"
             }
-            _ => return Ok(Some(ArchivedState::from_plan(&history, plan, Vec::new()))),
+            _ => return Ok(Some(self.build_state(&history, (plan, point), Vec::new()))),
         };
         Err(ArchiveError::NotCovered(format!("{cause}; an earlier time can be restored")))
     }
@@ -276,7 +336,7 @@ impl RegionReader {
         let history = History::new(name.to_owned(), streams, &self.undated_periods);
         match history.build_plan(point, 0) {
             Ok(plan) if plan.archive == self.archive => {
-                Ok(Some(ArchivedState::from_plan(&history, plan, other_archives)))
+                Ok(Some(self.build_state(&history, (plan, point), other_archives)))
             }
             Ok(_) | Err(ArchiveError::NotFound(_)) => Ok(None),
             Err(error) => Err(error),

@@ -4,17 +4,23 @@
 //! A log is *orphaned* if its region is removed, or if it is closed and its head is damaged. When it last served is then
 //! unknown, so its retention starts when a pass first finds it.
 //!
+//! A log that has stopped without a successor records no ends. Its stream is *superseded* once a later stream of the name
+//! expires, and expires with it, because it would otherwise become the name's latest.
+//!
 //! Another cluster may use the URL, so a job changes only the logs that this cluster owns. Unless the region is removed,
 //! it also changes those without an owner, as the releases that have written them do.
 
 use crate::crypto::Nonces;
 use crate::error::{ArchiveError, Result};
+use crate::history::Stream;
 use crate::layout::{
     EXPIRED_DIRECTORY, LOGS_DIRECTORY, LogHead, OWNER_OBJECT, PARTITION_COUNT, StreamObject, StreamObjects, StreamPath,
     build_expired_path, build_log_path, build_partition_path, parse_expired_path, parse_log_id,
 };
 use crate::object_store::{Bucket, PutMode};
 use crate::ownership::LogOwners;
+use crate::stream_order::sort_streams;
+use crate::undated::read_undated_periods;
 use bytes::Bytes;
 use hearthdb_base::CommitTime;
 use hearthdb_base::cluster_version::is_version_5_active;
@@ -113,12 +119,18 @@ impl ExpiryJob {
             !damaged_heads.contains_key(log) && heads.get(log).is_none_or(|head| head.watermark < self.get_horizon())
         });
         let expired_logs = BTreeSet::from_iter(closed_logs.into_iter().chain(expired_orphans));
+        let is_stopped = |log: &LogId| heads.get(log).is_some_and(|head| head.watermark < self.get_horizon());
+        let stopped_logs = current_logs.iter().copied().filter(|log| is_stopped(log) && owners.has_owner(*log));
+        let stopped_logs = BTreeSet::from_iter(stopped_logs);
         for partition in self.partitions.clone() {
             // A failed listing indicates an outage.
             let mut paths = bucket.store.list_objects(&build_partition_path(partition))?;
             paths.retain(|path| is_deletable(path));
-            result = result.and(self.delete_stream_objects(bucket, &paths, &heads, &expired_logs));
-            result = result.and(store_key_receipts(bucket, &paths, &current_logs));
+            let streams = StreamObjects::group_paths(&paths);
+            let superseded = self.find_superseded_streams(bucket, &streams, &heads, &expired_logs, &stopped_logs)?;
+            result = result.and(self.delete_stream_objects(bucket, &streams, &heads, &expired_logs, &superseded));
+            let remaining_streams = streams.iter().filter(|(path, _)| !superseded.contains(path));
+            result = result.and(store_key_receipts(bucket, remaining_streams, &current_logs));
             result = result.and(self.delete_partial_uploads(bucket, &build_partition_path(partition), is_deletable));
             if partition % PARTITION_COUNT == 0 {
                 result = result.and(self.delete_partial_uploads(bucket, LOGS_DIRECTORY, is_deletable));
@@ -157,18 +169,66 @@ impl ExpiryJob {
         bucket.store.delete_partial_uploads(directory, &|upload| upload.age >= max_age && is_deletable(&upload.path))
     }
 
-    /// `paths` is the listing of one partition.
+    fn is_expired(&self, path: &StreamPath, objects: &StreamObjects, expired_logs: &BTreeSet<LogId>) -> bool {
+        objects.find_end().is_some_and(|time| time < self.get_horizon()) || expired_logs.contains(&path.log)
+    }
+
+    /// Returns those of `streams` that are open in one of `stopped_logs`, and precede an expired one of their name. No
+    /// restore within the retention selects them.
+    fn find_superseded_streams(
+        &self,
+        bucket: &Bucket,
+        streams: &BTreeMap<StreamPath, StreamObjects>,
+        heads: &BTreeMap<LogId, LogHead>,
+        expired_logs: &BTreeSet<LogId>,
+        stopped_logs: &BTreeSet<LogId>,
+    ) -> Result<BTreeSet<StreamPath>> {
+        let is_stopped = |path: &StreamPath, objects: &StreamObjects| {
+            stopped_logs.contains(&path.log) && objects.find_end().is_none()
+        };
+        let mut superseded = BTreeSet::new();
+        for group in Vec::from_iter(streams).chunk_by(|left, right| left.0.directory == right.0.directory) {
+            if !group.iter().any(|(path, objects)| is_stopped(path, objects))
+                || !group.iter().any(|(path, objects)| self.is_expired(path, objects, expired_logs))
+            {
+                continue;
+            }
+            let objects = group.iter().map(|(path, objects)| ((*path).clone(), (*objects).clone())).collect();
+            let result = Stream::load_streams(bucket, &self.archive, objects, heads).and_then(|streams| {
+                let heads = streams.iter().filter_map(|stream| Some((stream.path.log, stream.head?)));
+                let periods = read_undated_periods(bucket, heads, None)?;
+                Ok(sort_streams(streams, &periods))
+            });
+            let mut streams = match result {
+                // The order is unknown, and the damaged stream must still expire.
+                Err(ArchiveError::Corrupt { .. }) => continue,
+                result => result?,
+            };
+            let is_expired = |stream: &Stream| self.is_expired(&stream.path, &stream.objects, expired_logs);
+            let Some(index) = streams.iter().rposition(is_expired) else { continue };
+            let last_time = streams[index].get_last_time();
+            streams.truncate(index);
+            streams.retain(|stream| is_stopped(&stream.path, &stream.objects) && stream.get_last_time() < last_time);
+            superseded.extend(streams.into_iter().map(|stream| stream.path));
+        }
+        Ok(superseded)
+    }
+
+    /// `streams` are those of one partition.
     fn delete_stream_objects(
         &self,
         bucket: &Bucket,
-        paths: &[String],
+        streams: &BTreeMap<StreamPath, StreamObjects>,
         heads: &BTreeMap<LogId, LogHead>,
         expired_logs: &BTreeSet<LogId>,
+        superseded: &BTreeSet<StreamPath>,
     ) -> Result {
+        let mut superseded_key_paths = Vec::new();
         let (mut base_paths, mut key_paths, mut end_paths) = (Vec::new(), Vec::new(), Vec::new());
         let (horizon, mut expired_time) = (self.get_horizon(), None);
-        for (path, objects) in StreamObjects::group_paths(paths) {
-            let is_expired = objects.find_end().is_some_and(|time| time < horizon) || expired_logs.contains(&path.log);
+        for (path, objects) in streams {
+            let is_superseded = superseded.contains(path);
+            let is_expired = is_superseded || self.is_expired(path, objects, expired_logs);
             // The latest state of a log whose uploads have stopped cannot be restored from a later base image.
             let cutoff = heads.get(&path.log).map_or(horizon, |head| head.watermark.min(horizon));
             let first_needed_base = match objects.is_published() {
@@ -178,12 +238,13 @@ impl ExpiryJob {
             if is_expired && objects.is_published() {
                 expired_time = expired_time.max(Some(objects.find_end().unwrap_or(horizon)));
             }
-            for object in objects.0 {
+            for &object in &objects.0 {
                 let paths = match object {
                     StreamObject::Base(time, _) | StreamObject::BaseReceipt(time) => {
                         (is_expired || time < first_needed_base).then_some(&mut base_paths)
                     }
                     StreamObject::KeyReceipt => is_expired.then_some(&mut base_paths),
+                    StreamObject::Key if is_superseded => Some(&mut superseded_key_paths),
                     StreamObject::Key => is_expired.then_some(&mut key_paths),
                     StreamObject::End(_) | StreamObject::EndCopy(_) => is_expired.then_some(&mut end_paths),
                 };
@@ -193,6 +254,8 @@ impl ExpiryJob {
         // The base images go first, which frees space for the next step in a full archive.
         bucket.store.delete_objects(base_paths)?;
         expired_time.map_or(Ok(()), |time| store_expired_time(bucket, time))?;
+        // Only the later stream shows that these are superseded.
+        bucket.store.delete_objects(superseded_key_paths)?;
         // A stream that has lost its end and kept its key would appear to be open.
         bucket.store.delete_objects(key_paths)?;
         bucket.store.delete_objects(end_paths)?;
@@ -200,10 +263,14 @@ impl ExpiryJob {
     }
 }
 
-/// Adds the receipts of the keys in `paths` that predate cluster version 5. A stream that is open in one of `current_logs`
+/// Adds the receipts of the keys of `streams` that predate cluster version 5. A stream that is open in one of `current_logs`
 /// cannot expire meanwhile.
-fn store_key_receipts(bucket: &Bucket, paths: &[String], current_logs: &BTreeSet<LogId>) -> Result {
-    let streams = StreamObjects::group_paths(paths).into_iter().filter(|(path, objects)| {
+fn store_key_receipts<'a>(
+    bucket: &Bucket,
+    streams: impl Iterator<Item = (&'a StreamPath, &'a StreamObjects)>,
+    current_logs: &BTreeSet<LogId>,
+) -> Result {
+    let streams = streams.filter(|(path, objects)| {
         current_logs.contains(&path.log)
             && objects.find_end().is_none()
             && objects.has_key()
