@@ -94,6 +94,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Working sets](storage/working-sets.md): one versioned cache of rows per database, which outlives checkpoints.
 - [The cost and the timing of checkpoints](storage/checkpoint-cost.md): an arena, deltas, and shards that take turns.
 - [Who submits a disk read](storage/disk-reads.md): the worker, because read threads gained nothing at full size; and which reads miss.
+- [What a miss and a purge read and write](storage/miss-cost.md): no speculative reads, and tables that end with their collection.
 - [Evicting rows by their predicted hits](storage/row-eviction.md): what a working set keeps when memory is short.
 - [Excerpts of large documents](storage/excerpts.md): a working set keeps only the small fields that a list returns.
 - [Page faults of a store's worker](storage/page-faults.md): the longest stalls, which another thread now takes.
@@ -154,6 +155,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Polling, the thread layout, and one hot store](performance/polling.md): the median at light load, and what set the p99.
 - [Which statements run in the idle scheduling class](performance/idle-class.md): point reads starved for seconds.
 - [The speed of the main job](performance/main-job-speed.md): where the CPU time goes, and each optimization.
+- [Profile-guided optimization](performance/profile-guided-optimization.md): the training, and what else was left of the CPU time.
 - [Measurements of release 0.1.0](performance/measurements-0.1.0.md): every run, with the worse ones.
 - [Other shapes](performance/other-shapes.md): 85 other commands, timed beside MongoDB.
 - [Small and large inputs through stock drivers](performance/driver-paths.md): small updates of large documents are the worst gap.
