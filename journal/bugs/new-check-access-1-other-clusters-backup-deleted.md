@@ -25,6 +25,5 @@ sparing it would fail erasures and stop expiry after an ordinary upgrade (`test_
 **Test.** `tests/archive/test_shared_archive_url.py` and `test_archive_owners.py`.
 
 **Cost.** One small upload per log, and again for each new leader of the shard or the catalog. Logs that ended before `upgrade finalize`
-have no owner, so they stay in a removed region and in a former archive. The catalog retains 65 histories, so after that many leaders a
-former archive is listed and not erased. `erasedKeyCount` omits the keys of a listed archive. A restore and `describeDatabase` read one more object per log. Expiry waits for the
+have no owner, so they stay in a removed region and in a former archive. `erasedKeyCount` omits the keys of a listed archive. A restore and `describeDatabase` read one more object per log. Expiry waits for the
 directory's first response in a term. After a disaster recovery at the old URL, erasures of the old names need the takeover.

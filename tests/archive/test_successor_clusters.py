@@ -88,8 +88,8 @@ def test_region_restore_omits_the_users_of_a_former_cluster(
     stores = cluster.list_nodes("store")
     cluster.kill_nodes(*(store.name for store in stores))
     restart_on_empty_disks(cluster, stores, "--region", HOME)
-    for name in ("user_a", "user_b"):
-        wait_until(lambda name=name: capture_status(cluster.client.drop_database, name) == "ok", f"{name} is dropped")
+    wait_until(lambda: capture_status(cluster.client.drop_database, "user_a") == "ok", "user_a is dropped")
+    wait_until(lambda: capture_status(cluster.client.drop_database, "user_b") == "ok", "user_b is dropped")
     successor.restore_region(archive, "--with-users")
     assert cluster.client.user_a.entries.distinct("_id") == ["source", "target"]
     status = capture_status(cluster.connect_client(username="ada", password=PASSWORD).user_a.entries.find_one)

@@ -4,6 +4,7 @@ mod bases;
 mod catalog_copy;
 mod configuration;
 mod expiry;
+mod owner_renewal;
 mod requests;
 mod restores;
 mod rounds;
@@ -76,6 +77,7 @@ pub struct Archiver {
     rounds: rounds::Rounds,
     bases: bases::BaseUploader,
     expiry: expiry::Expiry,
+    owner_renewal: owner_renewal::OwnerRenewal,
     catalog_copies: [catalog_copy::CatalogCopy; 2],
     requests: requests::RequestJobs,
     restores: restores::Restores,
@@ -96,6 +98,7 @@ impl Archiver {
             rounds: Default::default(),
             bases: Default::default(),
             expiry: Default::default(),
+            owner_renewal: Default::default(),
             catalog_copies: catalog_copy::CatalogCopy::create_copies(),
             requests: Default::default(),
             restores: Default::default(),
@@ -238,6 +241,8 @@ impl Archiver {
             self.rounds.database_sizes.extend(self.bases.handle_job(context, clock, &mut self.spool, output));
         } else if self.expiry.owns_job(job) {
             self.expiry.handle_job(job, output);
+        } else if self.owner_renewal.owns_job(job) {
+            self.owner_renewal.handle_job(output);
         } else if let Some(copy) = self.catalog_copies.iter_mut().find(|copy| copy.owns_job(job)) {
             copy.handle_job(output);
         } else if self.requests.owns_job(job) {
@@ -256,6 +261,7 @@ impl Archiver {
             self.spool.limit_size(context, self.rounds.is_failing());
             // Uploads may fail for lack of the space that this frees.
             self.expiry.handle_timer(context, &self.spool, &self.configuration.archives);
+            self.owner_renewal.handle_timer(context, &self.spool, &self.configuration.former_archives);
             if !self.rounds.is_failing() {
                 self.catalog_copies.iter_mut().for_each(|copy| copy.handle_timer(context, &self.spool));
             }

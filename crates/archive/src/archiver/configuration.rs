@@ -1,6 +1,7 @@
 //! Follows the region's archive setting, which the directory has from the catalog.
 
 use super::spool::Spool;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::archive::RegionArchive;
 use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, Entry, EntryKey};
@@ -24,6 +25,8 @@ pub(super) struct ConfigurationWatch {
     position: (u64, u64),
     /// Those of all regions, at `position`.
     pub archives: Vec<RegionArchive>,
+    /// Those that were stopped or replaced.
+    pub former_archives: Vec<RegionArchive>,
 }
 
 impl ConfigurationWatch {
@@ -35,7 +38,8 @@ impl ConfigurationWatch {
 
     pub fn start_lookup(&mut self, context: &mut dyn LeaderContext, spool: &Spool) {
         if self.call.is_none() && (spool.has_master_key() || spool.get_log().is_some()) {
-            self.call = Some(start_lookup(context, vec![EntryKey::Archives]));
+            let former_key = is_version_5_active().then_some(EntryKey::FormerArchives);
+            self.call = Some(start_lookup(context, former_key.into_iter().chain([EntryKey::Archives]).collect()));
             self.next_lookup_at = context.get_time() + POLL_INTERVAL;
         }
     }
@@ -61,6 +65,7 @@ impl ConfigurationWatch {
         spool.history_nonces = starts.map(|start| start.nonce).filter(|nonce| *nonce != 0).collect();
         let Some(region) = context.get_topology().get_region(context.get_shard().region) else { return };
         self.archives = entries.pop().flatten().and_then(Entry::into_archives).unwrap_or_default();
+        self.former_archives = entries.pop().flatten().and_then(Entry::into_archives).unwrap_or_default();
         let archive = self.archives.iter().find(|archive| archive.region == region.name).cloned();
         if archive.as_ref() == spool.get_log().map(|log| &log.archive) {
             return;

@@ -1,0 +1,16 @@
+# After 65 catalog leaders, `eraseDatabase` spared the cluster's own former archives
+
+**Found by.** A model-run test of the unreleased owners of logs.
+
+**Symptom.** The key stayed, and the reply listed the archive as one that another cluster may have written.
+
+**Cause.** An owner is a list of the catalog's nonces, of which the catalog retains 65. Only uploads and expiry renewed it, and a former
+archive has neither.
+
+**Fix.** Each region's first data shard renews the owners in the former archives when the nonces change. Rejected: retaining the oldest
+history, because the catalog's recovery assumes that the retained ones have no gap.
+
+**Test.** `tests/archive/test_former_archive_after_elections.py`.
+
+**Cost.** One more key in each archiver's lookup, and one read and write per former log, region and catalog leader. An archive that is
+unreachable for 65 leaders is still spared and listed.
