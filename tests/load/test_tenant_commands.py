@@ -43,7 +43,6 @@ def check_probes(probes: list[Probe], max_duration_s: float) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("One user's listing filters occupy the front's job pool")
 @pytest.mark.parametrize("is_listing", [True, False], ids=CASES)
 def test_listing_filters_of_a_reader_do_not_stop_others(cluster: Cluster, is_listing: bool) -> None:
     """The control sends the same filter from as many connections in a `find`."""
@@ -62,7 +61,6 @@ def test_listing_filters_of_a_reader_do_not_stop_others(cluster: Cluster, is_lis
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("One user's password jobs occupy the front's job pool")
 @pytest.mark.parametrize("command_name", ["createUsers", "createDatabases"], ids=CASES)
 def test_bulk_creation_does_not_stop_others(cluster: Cluster, command_name: str) -> None:
     """Three bulk commands of 10,000 items. Their sender has been dropped and disconnected when the probes start."""
@@ -87,7 +85,6 @@ def test_bulk_creation_does_not_stop_others(cluster: Cluster, command_name: str)
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Refused control commands occupy the front's thread")
 @pytest.mark.parametrize("is_control_command", [True, False], ids=CASES)
 def test_refused_commands_of_a_reader_do_not_delay_others(cluster: Cluster, is_control_command: bool) -> None:
     """Each request has the same 150,000 strings, 2 MB, and is refused: the trigger's with 16, the control's with 13."""
@@ -102,7 +99,6 @@ def test_refused_commands_of_a_reader_do_not_delay_others(cluster: Cluster, is_c
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Listings outlive their request and its memory charge")
 @pytest.mark.parametrize("has_distinct_names", [True, False], ids=CASES)
 def test_expired_listings_release_the_memory_of_the_front(cluster: Cluster, has_distinct_names: bool) -> None:
     """One connection sends 30 `usersInfo` of 20 MB with `maxTimeMS`, one at a time. The control repeats one name."""
@@ -144,7 +140,6 @@ def test_refused_grants_do_not_stop_the_catalog(cluster: Cluster, role_count: in
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A page of users takes one round trip per foreign user")
 @pytest.mark.parametrize("limit", [1, 1000], ids=CASES)
 def test_user_admin_pages_past_other_users_in_time(limit: int) -> None:
     """600 users of other tenants sort before those that `sign_up` manages. One front is 60 ms from the catalog."""
@@ -192,7 +187,6 @@ def open_streams_and_drop_user(cluster: Cluster, filter_bytes: int, stream_count
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("The commands of open streams are not charged")
 @pytest.mark.parametrize("filter_bytes", [16_000, 10], ids=CASES)
 def test_open_streams_stay_within_the_memory_of_the_front(cluster: Cluster, filter_bytes: int) -> None:
     """96,000 streams are a tenth of `front.max_cursors`."""
@@ -203,7 +197,6 @@ def test_open_streams_stay_within_the_memory_of_the_front(cluster: Cluster, filt
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Open streams take other users' request memory")
 @pytest.mark.parametrize("filter_bytes", [17_000, 10], ids=CASES)
 def test_open_streams_leave_request_memory_for_others(cluster: Cluster, filter_bytes: int) -> None:
     """A stream's command above 16 KiB counts toward `front.max_request_memory_bytes`."""

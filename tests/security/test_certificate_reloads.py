@@ -66,7 +66,6 @@ def test_reload_of_an_unverifiable_certificate_keeps_the_region_available(
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Pending TLS handshakes are not evicted")
 @pytest.mark.parametrize("arguments", [["--tls"], []], ids=CASES)
 def test_silent_connections_give_way_to_a_login(arguments: list[str]) -> None:
     """200 connections that send nothing fill `front.max_connections`. The limit for them is then 250 ms."""

@@ -14,4 +14,5 @@ pub mod recovery_token;
 pub mod route_queries;
 pub mod stale_routes;
 pub mod statement;
+mod stream_memory;
 pub mod write_deliveries;

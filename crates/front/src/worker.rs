@@ -77,6 +77,7 @@ pub struct SharedState {
     pub(crate) cursor_pool: Arc<FairPool>,
     pub(crate) request_memory: Arc<FairPool>,
     pub(crate) reply_memory: Arc<FairPool>,
+    pub(crate) stream_memory: Arc<FairPool>,
     pub(crate) feed_pacer: FeedPacer,
     pub(crate) quarantine: Quarantine,
     pub(crate) slow_log_limiter: SlowLogLimiter,
@@ -105,6 +106,7 @@ impl SharedState {
             cursor_pool: FairPool::new(settings.options.max_cursors, COUNT_SHARE_FACTOR),
             request_memory: create_memory_pool(settings.options.max_request_memory_bytes),
             reply_memory: create_memory_pool(settings.options.max_reply_memory_bytes),
+            stream_memory: create_memory_pool(settings.options.max_request_memory_bytes),
             feed_pacer: FeedPacer::default(),
             quarantine: Quarantine::default(),
             slow_log_limiter: SlowLogLimiter::default(),
@@ -260,6 +262,11 @@ impl FrontWorker {
         match event {
             DirectoryEvent::UserRevoked(user) => {
                 self.connections.values_mut().for_each(|connection| connection.revoke_user(user.id));
+                let is_revoked = |connection: &Connection| {
+                    connection.revoked_user.as_ref().is_some_and(|revoked| revoked.id == user.id)
+                };
+                let revoked = self.connections.iter().filter(|(_, connection)| is_revoked(connection));
+                Vec::from_iter(revoked.map(|(id, _)| *id)).into_iter().for_each(|id| self.cancel_abandoned_job(id));
                 self.end_revoked_work(context, &user);
             }
             DirectoryEvent::UserUpdated(user) => {
@@ -319,6 +326,7 @@ impl FrontWorker {
         self.metrics.connections.set(self.shared.connection_quota.get_used_amount() as f64);
         self.metrics.request_memory_bytes.set(self.shared.request_memory.get_usage() as f64);
         self.metrics.reply_memory_bytes.set(self.shared.reply_memory.get_usage() as f64);
+        self.metrics.stream_memory_bytes.set(self.shared.stream_memory.get_usage() as f64);
         self.metrics.has_revocation_proof.set(u8::from(self.directory.has_revocation_proof(now)));
     }
 }
@@ -342,7 +350,10 @@ impl Worker for FrontWorker {
             }
             Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
             Event::ClientConnected(connection) => self.accept_connection(context, connection),
-            Event::ClientDisconnected(connection) => self.release_connection(connection),
+            Event::ClientDisconnected(connection) => {
+                self.release_connection(connection);
+                self.cancel_abandoned_job(connection);
+            }
             Event::PeerDisconnected(node) => {
                 self.isolation.record_reset(self.now);
                 self.router.handle_peer_disconnected(context, node)

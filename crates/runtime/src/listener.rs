@@ -17,6 +17,10 @@ const LISTEN_BACKLOG: u32 = 16_384;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds a handshake or an HTTP exchange.
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(10);
+/// While over 15/16 of the clients' permits are in use, a TLS handshake has this long to start, and to complete. The front
+/// applies the same limits to a first request and a login, but it does not see a connection before its handshake.
+const HANDSHAKE_START_TIMEOUT: Duration = Duration::from_millis(250);
+const HANDSHAKE_END_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client that acknowledges nothing, or leaves its receive window closed, is disconnected after this time.
 const CLIENT_STALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// Bounds the kernel memory of a client that does not read, which would otherwise be 4 MiB.
@@ -79,6 +83,23 @@ pub async fn accept_connections<F: Future<Output = anyhow::Result<()>> + Send + 
     }
 }
 
+/// Awaits `step`, but fails once that has taken `timeout` and fewer than `reserve_count` of `permits` are available.
+async fn await_unless_evicted<T>(
+    step: impl Future<Output = io::Result<T>>,
+    mut timeout: Duration,
+    permits: &Semaphore,
+    reserve_count: usize,
+) -> anyhow::Result<T> {
+    let mut step = std::pin::pin!(step);
+    loop {
+        if let Ok(result) = tokio::time::timeout(timeout, &mut step).await {
+            return Ok(result?);
+        }
+        anyhow::ensure!(permits.available_permits() >= reserve_count, "evicted, because connections are scarce");
+        timeout = HANDSHAKE_START_TIMEOUT;
+    }
+}
+
 /// Transfers each client to the worker that has the fewest connections.
 pub async fn accept_clients(
     listener: TcpListener,
@@ -95,13 +116,23 @@ pub async fn accept_clients(
         |socket, node_permit| {
             let least_loaded = workers.iter().min_by_key(|(_, reference)| Arc::strong_count(reference));
             let (inbox, worker_reference) = least_loaded.expect("a node has at least one worker").clone();
+            let (permits, reserve_count) = (node_permit.semaphore().clone(), max_connection_count / 16);
             let permit = ClientPermit { _node_permit: node_permit, _worker_reference: worker_reference };
             let tls_acceptor = tls.as_ref().map(TlsContext::get_client_acceptor);
             async move {
                 configure_socket(&socket, CLIENT_STALL_TIMEOUT)?;
                 socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
                 let stream = match tls_acceptor {
-                    Some(acceptor) => Stream::from_tls(acceptor.accept(socket).await?.into())?,
+                    Some(acceptor) => {
+                        await_unless_evicted(socket.peek(&mut [0]), HANDSHAKE_START_TIMEOUT, &permits, reserve_count)
+                            .await?;
+                        let handshake = acceptor.accept(socket);
+                        Stream::from_tls(
+                            await_unless_evicted(handshake, HANDSHAKE_END_TIMEOUT, &permits, reserve_count)
+                                .await?
+                                .into(),
+                        )?
+                    }
                     None => Stream::from_tcp(socket)?,
                 };
                 inbox.send_command(Command::AddClient { stream, permit });

@@ -27,7 +27,7 @@ use crate::worker::continuation::Continuation;
 use audit::AuditRecord;
 use bson::rawdoc;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{self, CommandOrder, Reply, Role, User};
+use hearthdb_protocol::catalog::{self, CommandOrder, MAX_PAGE_ITEMS, Reply, Role, User};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Context;
 use std::rc::Rc;
@@ -116,9 +116,15 @@ impl FrontWorker {
         command: &Command<'_>,
         start_command: ControlHandler,
     ) -> Result {
+        check_item_count(command)?;
         let audit_record = Rc::new(AuditRecord::new(&user, command)?);
         let start_record = (request.kind == RequestKind::Write).then(|| audit_record.clone());
+        self.mark_control_request(&request);
+        // A command that the catalog has not answered outlives a request that has timed out.
+        let memory_charge =
+            self.find_connection(&request).and_then(|connection| connection.request.as_mut()?.memory_charge.take());
         let respond: Responder = Box::new(move |worker, context, result| {
+            drop(memory_charge);
             audit_record.log_outcome(&result);
             let result = result.map_err(|error| match worker.find_checked_request(&request) {
                 Some(checked) => checked.add_labels(error),
@@ -206,6 +212,18 @@ impl FrontWorker {
         self.continuations.await_directory_event(correlation_id, |worker, context, result| {
             respond(worker, context, result.and_then(build_reply_fields));
         });
+    }
+}
+
+/// Precedes all work per item, including the audit record.
+fn check_item_count(command: &Command<'_>) -> Result {
+    let max_count = if command.name == "usersInfo" { MAX_PAGE_ITEMS as usize } else { bulk::MAX_BULK_ITEMS };
+    match command.body.get_array(command.name).is_ok_and(|items| items.into_iter().nth(max_count).is_some()) {
+        true => {
+            let message = format!("{} takes at most {max_count} items", command.name);
+            Err(CommandError::new(ErrorCode::InvalidLength, message))
+        }
+        false => Ok(()),
     }
 }
 

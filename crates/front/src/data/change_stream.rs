@@ -13,12 +13,13 @@ use super::cursors::{Cursor, StreamCursor};
 use super::empty_database::run_on_empty_database;
 use super::feed::{continue_feed, open_feed};
 use super::quarantine::QuarantineDecision;
+use super::stream_memory::{copy_stream_command, reserve_stream_memory};
 use crate::authorization::is_reserved_database;
 use crate::commands::arguments::Arguments;
 use crate::commands::control::find_last_drop;
 use crate::commands::parser::{Command, SessionId};
 use crate::connection::reply::ClientRequest;
-use crate::connection::reply_memory::{MIN_CHARGED_REPLY_BYTES, attach_charge};
+use crate::connection::reply_memory::MIN_CHARGED_REPLY_BYTES;
 use crate::connection::wire::get_elements;
 use crate::failure::{Failure, RESUMABLE_CHANGE_STREAM_ERROR};
 use crate::fair_pool::{Account, Charge};
@@ -49,7 +50,8 @@ const MIN_FURTHER_WAIT: Duration = Duration::from_millis(150);
 /// each outstanding call, so that a slow read can finish.
 const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
-const MAX_UNCHARGED_NAME_BYTES: usize = 4 << 10;
+/// What a name takes beyond its length: its `String`, and the rounding of its allocation.
+const NAME_OVERHEAD_BYTES: usize = size_of::<String>() + 16;
 /// In the route of a cursor whose database is dropped. Every real home has a positive epoch.
 pub(super) const NO_HOME: Home = Home { shard: ShardId::CATALOG, epoch: 0 };
 
@@ -187,7 +189,7 @@ pub fn open_stream(
         return Err(Failure::new(ErrorCode::InvalidNamespace, message));
     }
     let front_name = &worker.shared.settings.node_name;
-    let Some(connection) = worker.connections.get_mut(&request.connection) else { return Ok(()) };
+    let Some(connection) = worker.connections.get(&request.connection) else { return Ok(()) };
     let origin = Origin {
         user_name: &user.name,
         front_name,
@@ -196,11 +198,9 @@ pub fn open_stream(
         comment: generic.comment.as_deref(),
     };
     let cursor_id = (context.generate_random() >> 1).max(1) as i64;
-    let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin.encode());
-    // A large command counts toward its user's request memory for as long as the stream is open.
-    if let Some(charge) = connection.request.as_mut().and_then(|active| active.memory_charge.take()) {
-        statement.command = attach_charge(statement.command, charge.into());
-    }
+    let origin = Bytes::copy_from_slice(&origin.encode());
+    let command = copy_stream_command(worker, user.id, body.as_bytes(), origin.len())?;
+    let statement = Statement::new(command, cursor_id, user.id, origin);
     let stream = StreamRequest {
         request,
         user,
@@ -503,12 +503,14 @@ impl StreamRequest {
                 "its clients' unread replies exceed their share of max_reply_memory_bytes",
             );
         }
+        if let Some(collections) = batch.collections.take().filter(|_| !batch.is_closed)
+            && let Err(failure) = self.store_collections(worker, collections)
+        {
+            return self.fail_request(worker, context, failure);
+        }
         (self.database, self.state.position) = (Some(position.get_database()), Some(position));
         worker.metrics.stream_events.increment(batch.event_count as u64);
         let min_wait = if batch.awaits_commit() { MIN_FURTHER_WAIT } else { Duration::ZERO };
-        if let Some(collections) = batch.collections.take() {
-            self.state.collections = Arc::new(charge_names(worker, account, collections));
-        }
         let has_time = worker.now + min_wait < self.await_deadline;
         match &route {
             Some(route) if batch.event_count == 0 && !batch.is_closed && has_time => {
@@ -516,6 +518,16 @@ impl StreamRequest {
             }
             _ => self.send_batch(worker, context, route, (reply, charge.flatten()), batch.is_closed),
         }
+    }
+
+    /// The events of the database's drop are derived from the names, so the stream cannot continue without them.
+    fn store_collections(&mut self, worker: &FrontWorker, mut collections: CollectionNames) -> Result<(), Failure> {
+        collections.names.shrink_to_fit();
+        let size_bytes = collections.names.iter().map(|name| NAME_OVERHEAD_BYTES + name.len()).sum();
+        let charge = reserve_stream_memory(worker, self.user.id, size_bytes)
+            .map_err(|failure| if self.is_first { failure } else { build_resumable_failure(failure.error.message) })?;
+        self.state.collections = Arc::new((collections, Some(charge)));
+        Ok(())
     }
 
     fn send_batch(
@@ -573,18 +585,4 @@ impl StreamRequest {
         worker.shared.cursors.remove_cursor(self.user.id, self.state.statement.cursor_id, &self.database_name);
         fail_stream_request(worker, context, &self.exclude_wait(worker.now), failure);
     }
-}
-
-/// Without memory for the names, the drop of the database will have only its `dropDatabase` event.
-fn charge_names(
-    worker: &FrontWorker,
-    account: Account,
-    collections: CollectionNames,
-) -> (CollectionNames, Option<Charge>) {
-    let size_bytes = collections.names.iter().map(|name| size_of::<String>() + name.len()).sum();
-    if size_bytes <= MAX_UNCHARGED_NAME_BYTES {
-        return (collections, None);
-    }
-    let charge = worker.shared.request_memory.try_reserve(worker.now, account, size_bytes);
-    (CollectionNames { names: if charge.is_some() { collections.names } else { Vec::new() }, ..collections }, charge)
 }

@@ -17,13 +17,14 @@ use super::change_stream::{
     fail_stream_request, reserve_cursor, start_get_more,
 };
 use super::cursors::{Cursor, StreamCursor};
+use super::stream_memory::{copy_stream_command, reserve_stream_memory};
 use crate::authorization::ADMIN_DATABASE;
 use crate::commands::parser::{Command, SessionId};
 use crate::commands::shard_calls::find_region;
 use crate::connection::reply::ClientRequest;
-use crate::connection::reply_memory::{MIN_CHARGED_REPLY_BYTES, attach_charge};
+use crate::connection::reply_memory::MIN_CHARGED_REPLY_BYTES;
 use crate::failure::Failure;
-use crate::fair_pool::Account;
+use crate::fair_pool::{Account, Charge};
 use crate::worker::continuation::split_continuation;
 use crate::worker::{CallOwner, FrontWorker};
 use bytes::Bytes;
@@ -57,6 +58,8 @@ pub struct FeedState {
     cursor_id: i64,
     /// Only the one request in progress uses it.
     cursor: Mutex<FeedCursor>,
+    /// For the size of `cursor`, which grows with the number of shards.
+    cursor_charge: Mutex<Option<Charge>>,
 }
 
 /// One `aggregate` or `getMore` in progress.
@@ -104,13 +107,10 @@ pub fn open_feed(
         (Some(digits), _) => FeedOrigin::Token(decode_token(digits, scope).map_err(build_stream_failure)?),
         (None, time) => time.map_or(FeedOrigin::Now, FeedOrigin::Time),
     };
-    let (batch_size, mut command) = (options.first_batch_size, Bytes::from(body.into_bytes()));
-    let active = worker.find_connection(&request).and_then(|connection| connection.request.as_mut());
-    if let Some(charge) = active.and_then(|active| active.memory_charge.take()) {
-        command = attach_charge(command, charge.into());
-    }
+    let (batch_size, command) = (options.first_batch_size, copy_stream_command(worker, user.id, body.as_bytes(), 0)?);
     let cursor_id = (context.generate_random() >> 1).max(1) as i64;
-    let state = Arc::new(FeedState { command, cursor_id, cursor: Mutex::new(FeedCursor::new(scope, origin)) });
+    let cursor = Mutex::new(FeedCursor::new(scope, origin));
+    let state = Arc::new(FeedState { command, cursor_id, cursor, cursor_charge: Mutex::default() });
     let (session, await_deadline) = (generic.session, request.arrival_time);
     Box::new(FeedRequestState { request, user, session, state, is_first: true, batch_size, await_deadline })
         .start_round(worker, context);
@@ -343,7 +343,20 @@ impl FeedRequestState {
         );
     }
 
+    fn charge_cursor(&self, worker: &FrontWorker) -> Result<(), Failure> {
+        let (size_bytes, mut charge) =
+            (self.state.cursor.lock().estimate_size_bytes(), self.state.cursor_charge.lock());
+        charge.take_if(|charge| charge.get_amount() < size_bytes);
+        if charge.is_none() {
+            *charge = Some(reserve_stream_memory(worker, self.user.id, size_bytes).map_err(|failure| {
+                if self.is_first { failure } else { build_resumable_failure(failure.error.message) }
+            })?);
+        }
+        Ok(())
+    }
+
     fn store_cursor(&self, worker: &FrontWorker, account: Account) -> Result<(), Failure> {
+        self.charge_cursor(worker)?;
         let (cursors, route) =
             (&worker.shared.cursors, Route { database: FEED_ACCOUNT_DATABASE, home: NO_HOME, schema: None });
         if !self.is_first {

@@ -4,12 +4,13 @@
 //! A statement whose route is cached needs none.
 
 use super::FrontWorker;
+use crate::connection::Login;
 use crate::connection::reply::ClientRequest;
-use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
+use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_catalog::{CorrelationId, DirectoryEvent};
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{Reply, Route, Schema, User};
-use hearthdb_protocol::worker::Context;
+use hearthdb_protocol::catalog::{Query, Reply, Route, Schema, User};
+use hearthdb_protocol::worker::{ConnectionId, Context};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::any::Any;
@@ -25,11 +26,19 @@ const PROOF_TIMEOUT: Duration = Duration::from_millis(500);
 pub type Continuation<T> = Box<dyn FnOnce(&mut FrontWorker, &mut dyn Context, T)>;
 pub type TimerId = (Instant, u64);
 
-/// Owns the closure of a job, which does nothing if this is dropped before it starts.
+/// The jobs and the catalog query that end with a request.
+#[derive(Default)]
 pub struct RequestJob {
+    jobs: Vec<OwnedJob>,
+    query: Option<CorrelationId>,
+    is_control: bool,
+}
+
+/// Owns the closure of a job, which does nothing if this is dropped before it starts.
+struct OwnedJob {
     id: JobId,
     _closure: Arc<dyn Any>,
-    build_cancelled_output: fn() -> JobOutput,
+    build_cancelled_output: fn(CommandError) -> JobOutput,
 }
 
 #[derive(Default)]
@@ -75,15 +84,6 @@ impl Continuations {
             .insert(correlation_id, Box::new(|worker, context, event| resume(worker, context, T::from_event(event))));
     }
 
-    pub fn await_job<T: Send + 'static>(
-        &mut self,
-        context: &mut dyn Context,
-        compute: impl FnOnce() -> T + Send + 'static,
-        resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, T) + 'static,
-    ) {
-        self.await_job_of_class(context, JobClass::Query, compute, resume);
-    }
-
     pub fn await_job_of_class<T: Send + 'static>(
         &mut self,
         context: &mut dyn Context,
@@ -91,16 +91,38 @@ impl Continuations {
         compute: impl FnOnce() -> T + Send + 'static,
         resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, T) + 'static,
     ) -> JobId {
-        let job = context.spawn_job(Job::new(class, compute));
+        self.spawn_job(context, Job::new(class, compute), resume)
+    }
+
+    /// The output of `job` must have the type `T`.
+    fn spawn_job<T: 'static>(
+        &mut self,
+        context: &mut dyn Context,
+        job: Job,
+        resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, T) + 'static,
+    ) -> JobId {
+        let job = context.spawn_job(job);
         let downcast = |output: JobOutput| *output.downcast().expect("a job's output has the type of its closure");
         self.jobs.insert(job, Box::new(move |worker, context, output| resume(worker, context, downcast(output))));
         job
     }
 
+    /// Called when the request that owns `job` ends.
     pub fn cancel_job(&mut self, job: RequestJob) {
-        if let Some(resume) = self.jobs.remove(&job.id) {
-            let output = (job.build_cancelled_output)();
-            self.await_time(Instant::default(), |worker, context| resume(worker, context, output));
+        self.fail_job(job, &build_cancellation_error());
+    }
+
+    /// Resumes each part of `job` that has not completed with `error`, at the next flush.
+    fn fail_job(&mut self, RequestJob { jobs, query, .. }: RequestJob, error: &CommandError) {
+        for job in jobs {
+            if let Some(resume) = self.jobs.remove(&job.id) {
+                let output = (job.build_cancelled_output)(error.clone());
+                self.await_time(Instant::default(), |worker, context| resume(worker, context, output));
+            }
+        }
+        if let Some((correlation_id, resume)) = query.and_then(|id| self.directory_waiters.remove_entry(&id)) {
+            let event = DirectoryEvent::Completed { correlation_id, result: Err(error.clone()) };
+            self.await_time(Instant::default(), |worker, context| resume(worker, context, event));
         }
     }
 
@@ -129,8 +151,8 @@ impl Continuations {
     }
 }
 
-fn build_cancelled_result<T>() -> Result<T, CommandError> {
-    Err(CommandError::new(ErrorCode::MaxTimeMSExpired, "the request has ended before its job"))
+fn build_cancellation_error() -> CommandError {
+    CommandError::new(ErrorCode::MaxTimeMSExpired, "the request has ended before its job")
 }
 
 /// Returns `count` continuations, at least one. When all have run, `finish` receives their values in that order.
@@ -153,7 +175,8 @@ pub fn split_continuation<T: 'static>(
 }
 
 impl FrontWorker {
-    /// Like `Continuations::await_job`, but if `request` ends first, drops `compute` and resumes with an error.
+    /// Runs `compute` in the query pool, which shares its threads equally between users. If `request` ends first, drops
+    /// `compute` and resumes with an error.
     pub(crate) fn await_request_job<T: Send + 'static>(
         &mut self,
         context: &mut dyn Context,
@@ -161,20 +184,60 @@ impl FrontWorker {
         compute: impl FnOnce() -> Result<T, CommandError> + Send + 'static,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Result<T, CommandError>) + 'static,
     ) {
-        if self.find_connection(&request).is_none() {
-            return resume(self, context, build_cancelled_result());
-        }
+        let Some(connection) = self.find_connection(&request) else {
+            return resume(self, context, Err(build_cancellation_error()));
+        };
+        // The pool only compares owners, and no job of a front has a database as its owner.
+        let owner = connection.get_session_user().map(|user| DatabaseId(user.id.0));
         let closure = Arc::new(Mutex::new(Some(compute)));
         let weak_closure = Arc::downgrade(&closure);
-        let compute = move || {
+        let mut job = Job::new(JobClass::Query, move || {
             let compute = weak_closure.upgrade().and_then(|closure| closure.lock().take());
-            compute.map_or_else(build_cancelled_result, |compute| compute())
-        };
-        let id = self.continuations.await_job_of_class(context, JobClass::Query, compute, resume);
-        if let Some(active) = self.find_connection(&request).and_then(|connection| connection.request.as_mut()) {
-            let build_cancelled_output = || Box::new(build_cancelled_result::<T>()) as JobOutput;
-            active.job = Some(RequestJob { id, _closure: closure, build_cancelled_output });
+            compute.map_or_else(|| Err(build_cancellation_error()), |compute| compute())
+        });
+        job.owner = owner;
+        let id = self.continuations.spawn_job(context, job, resume);
+        let build_cancelled_output = |error| Box::new(Err::<T, CommandError>(error)) as JobOutput;
+        let request_job = self.find_request_job(&request).expect("the request was found above");
+        request_job.jobs.push(OwnedJob { id, _closure: closure, build_cancelled_output });
+    }
+
+    /// Sends `query` to the catalog. If `request` ends first, resumes with an error. A request has one query at a time.
+    pub(crate) fn await_request_query(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        query: Query,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Result<Reply, CommandError>) + 'static,
+    ) {
+        if self.find_connection(&request).is_none() {
+            return resume(self, context, Err(build_cancellation_error()));
         }
+        let correlation_id = self.directory.start_query(self.now, query);
+        self.continuations.await_directory_event(correlation_id, resume);
+        self.find_request_job(&request).expect("the request was found above").query = Some(correlation_id);
+    }
+
+    fn find_request_job(&mut self, request: &ClientRequest) -> Option<&mut RequestJob> {
+        Some(self.find_connection(request)?.request.as_mut()?.job.get_or_insert_default())
+    }
+
+    /// Cancels the jobs and the query of a control command whose client has closed `id` or has lost its credential.
+    pub(crate) fn cancel_abandoned_job(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let (code, cause) = match connection.login {
+            Login::Revoked => (ErrorCode::Unauthorized, "the credential is revoked"),
+            _ if connection.is_closed => (ErrorCode::Interrupted, "the client has stopped waiting"),
+            _ => return,
+        };
+        if let Some(job) = connection.request.as_mut().and_then(|active| active.job.take_if(|job| job.is_control)) {
+            self.continuations.fail_job(job, &CommandError::new(code, format!("{cause}, so the command is not sent")));
+        }
+    }
+
+    /// Makes `cancel_abandoned_job` apply to `request`. A write to a database continues without its client.
+    pub(crate) fn mark_control_request(&mut self, request: &ClientRequest) {
+        self.find_request_job(request).into_iter().for_each(|job| job.is_control = true);
     }
 
     /// Returns whether the revocation proof is missing, but for so short a time that a request should wait for it.

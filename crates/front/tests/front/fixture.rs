@@ -34,7 +34,7 @@ pub struct MockContext {
     pub address: Address,
     random: SmallRng,
     pub messages: VecDeque<(Address, Message)>,
-    jobs: VecDeque<(JobId, Job)>,
+    pub jobs: VecDeque<(JobId, Job)>,
     pub replies: BTreeMap<ConnectionId, VecDeque<Vec<u8>>>,
     /// The parts of large replies, which a driver would hold until the client has read them.
     pub unread_parts: BTreeMap<ConnectionId, Vec<Bytes>>,

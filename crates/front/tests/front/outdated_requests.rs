@@ -175,3 +175,71 @@ fn never_label_a_rejected_login() {
         assert_failure(&front.run_command(connection, build_sasl_start(b"n,,n=dropped,r=nonce")), 18, &[]);
     }
 }
+
+#[test]
+fn query_no_further_page_for_a_listing_without_a_client() {
+    for is_disconnected in [false, true] {
+        let (mut front, _) = start_front();
+        let root = front.connect_user("root");
+        let names = Vec::from_iter((0..100).map(|index| format!("user_{index}")));
+        let max_time_ms = if is_disconnected { 0 } else { 10 };
+        front.send_command(root, doc! { "usersInfo": names, "maxTimeMS": max_time_ms, "$db": "admin" });
+        match is_disconnected {
+            true => front.deliver_event(Event::ClientDisconnected(root)),
+            false => assert_failure(&front.poll_reply(root).unwrap(), 50, &[]),
+        }
+        front.catalog.user_page_count = Some(0);
+        front.advance_time(9000);
+        assert_eq!(front.catalog.user_page_count, Some(1), "is_disconnected={is_disconnected}");
+    }
+}
+
+#[test]
+fn limit_the_memory_of_waiting_listings_and_release_it_at_their_timeout() {
+    let mut front = Fixture::new(hearthdb_front::FrontOptions { max_reply_memory_bytes: 0, ..Default::default() });
+    let names = Vec::from_iter((0..50_000).map(|index| format!("{index:0200}")));
+    let message = encode_command(&doc! { "usersInfo": names, "maxTimeMS": 1000, "$db": "admin" });
+    let connections = [(); 5].map(|()| front.connect_user("root"));
+    for _ in 0..2 {
+        connections
+            .iter()
+            .for_each(|&connection| front.deliver_event(Event::ClientData { connection, data: &message }));
+        front.advance_time(1100);
+        let codes = connections.map(|connection| front.poll_reply(connection).unwrap().get_i32("code").unwrap());
+        assert_eq!(codes, [50, 50, 50, 50, 146]);
+    }
+}
+
+#[test]
+fn give_password_jobs_to_their_user_and_cancel_them_with_the_client() {
+    type Verifier = Result<hearthdb_protocol::catalog::ScramVerifier, hearthdb_document::CommandError>;
+    for cause in ["none", "timeout", "disconnect", "revocation"] {
+        let (mut front, alice) = start_front();
+        let root = front.connect_user("root");
+        let users = ["a", "b"].map(|name| doc! { "user": name, "pwd": "password", "roles": [] }).to_vec();
+        let max_time_ms = if cause == "timeout" { 100 } else { 0 };
+        front.are_jobs_paused = true;
+        front.send_command(root, doc! { "createUsers": users, "maxTimeMS": max_time_ms, "$db": "admin" });
+        front.send_command(alice, doc! { "find": "entries", "$db": "local" });
+        match cause {
+            "disconnect" => front.deliver_event(Event::ClientDisconnected(root)),
+            "revocation" => front.catalog.dropped_users.push("root"),
+            _ => {}
+        }
+        front.advance_time(2000);
+        let (_, other_job) = front.context.jobs.pop_back().unwrap();
+        assert_eq!(front.context.jobs.len(), 2);
+        for (_, job) in front.context.jobs.drain(..) {
+            assert!(job.owner.is_some() && job.owner != other_job.owner);
+            assert_eq!(job.run().downcast::<Verifier>().unwrap().is_ok(), cause == "none", "cause={cause}");
+        }
+    }
+}
+
+#[test]
+fn count_the_items_of_a_control_command_first() {
+    let (mut front, alice) = start_front();
+    for (name, count) in [("createDatabases", 10_001), ("createUsers", 10_001), ("usersInfo", 50_001)] {
+        assert_failure(&front.run_command(alice, doc! { name: vec!["x"; count], "$db": "admin" }), 16, &[]);
+    }
+}

@@ -4,8 +4,9 @@ use crate::fixture::LOCAL_HOME;
 use hearthdb_base::DatabaseId;
 use hearthdb_front::derive_verifier;
 use hearthdb_protocol::catalog::{
-    CatalogClock, Change, ControlUpdate, DirectoryRequest, DirectoryResponse, Entry, EntryKey, History, HistoryTag,
-    RevocationProof, Role, RoleGrant, Route, ScramVerifier, User, UserId,
+    CatalogClock, CatalogRequest, CatalogResponse, Change, ControlUpdate, DirectoryRequest, DirectoryResponse, Entry,
+    EntryKey, History, HistoryTag, Page, Query, Reply, RevocationProof, Role, RoleGrant, Route, ScramVerifier, User,
+    UserId,
 };
 use hearthdb_protocol::message::{Request, Response};
 use std::sync::{Arc, LazyLock};
@@ -21,6 +22,8 @@ pub struct FakeCatalog {
     pub dropped_users: Vec<&'static str>,
     pub catalog_request_count: usize,
     pub lookup_count: usize,
+    /// The empty pages of users that were sent. With `None`, such a query gets no response.
+    pub user_page_count: Option<usize>,
     /// The directories respond to no request.
     pub is_unresponsive: bool,
     /// The history of the responses to lookups. Each leader of the catalog starts a new one.
@@ -31,6 +34,11 @@ impl FakeCatalog {
     /// Returns `None` to leave `request` without a response.
     pub fn respond_to_request(&mut self, request: Request) -> Option<Response> {
         self.catalog_request_count += usize::from(matches!(request, Request::Catalog(_)));
+        if let Request::Catalog(CatalogRequest::Query(Query::ListUsers(_))) = request {
+            *self.user_page_count.as_mut()? += 1;
+            let page = Page { items: Vec::new(), next: None };
+            return Some(Response::Catalog(CatalogResponse::Completed(Ok(Reply::Users(page)))));
+        }
         let Request::Directory(request) = request else { return None };
         self.lookup_count += usize::from(matches!(request, DirectoryRequest::Lookup { .. }));
         (!self.is_unresponsive).then(|| Response::Directory(self.read_directory(request)))

@@ -10,7 +10,7 @@ use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{EntryKey, Query, Reply};
 use hearthdb_protocol::worker::Context;
 
-const MAX_BULK_ITEMS: usize = 10_000;
+pub const MAX_BULK_ITEMS: usize = 10_000;
 
 type StartItem = Box<dyn FnOnce(&mut FrontWorker, &mut dyn Context, Responder)>;
 

@@ -120,8 +120,12 @@ pub fn apply_schema(worker: &mut FrontWorker, context: &mut dyn Context, request
     let validate_schema =
         if is_restored { hearthdb_query::validate_restored_schema } else { hearthdb_query::validate_schema };
     // Validation compiles regular expressions.
-    let validate = move || (validate_schema(&collections), Bytes::from(collections));
-    worker.continuations.await_job(context, validate, move |worker, context, (result, collections)| {
+    let validate = move || Ok((validate_schema(&collections), Bytes::from(collections)));
+    worker.await_request_job(context, client, validate, move |worker, context, output| {
+        let (result, collections) = match output {
+            Ok(output) => output,
+            Err(error) => return respond(worker, context, Err(error)),
+        };
         let command = Command::ApplySchema { name: name.clone(), collections: collections.clone(), expected_version };
         let Err(error) = result else { return worker.run_catalog_command(context, client, command, respond) };
         if !matches!(error.code, ErrorCode::IndexOptionsConflict | ErrorCode::IndexKeySpecsConflict) {

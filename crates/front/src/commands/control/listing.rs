@@ -2,18 +2,24 @@
 //!
 //! The catalog is queried only for the name ranges that the user's roles cover, so neither an item nor the `next` value
 //! reveals another name. Without `limit` a listing is complete or fails; it is never silently truncated.
+//!
+//! A listing ends with its request, and counts toward its user's share of the reply memory until then.
 
 use super::users::build_user_description;
-use super::{ControlRequest, FrontWorker, ReplyFields, Responder, Result, build_unexpected_reply_error};
+use super::{
+    ControlRequest, FrontWorker, MAX_NAME_BYTES, ReplyFields, Responder, Result, build_unexpected_reply_error,
+};
 use crate::authorization::CATALOG_READER_ROLES;
 use crate::commands::arguments::{Arguments, FromField, build_unsupported_error};
 use crate::connection::reply::ClientRequest;
+use crate::connection::reply_memory::MIN_CHARGED_REPLY_BYTES;
+use crate::fair_pool::{Account, Charge};
 use bson::raw::{CStr, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use bson::rawdoc;
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_document::{CommandError, Document, Environment, ErrorCode, Filter, Scope, StoredSchema};
 use hearthdb_protocol::catalog::{MAX_PAGE_ITEMS, MoveState, Page, PageRequest, Query, Reply, Role, User};
-use hearthdb_protocol::worker::Context;
+use hearthdb_protocol::worker::{Context, catch_panic};
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,6 +27,8 @@ use std::sync::Arc;
 /// A page ends at the first name after this many bytes.
 const MAX_PAGE_BYTES: usize = 12 << 20;
 const MAX_FILTER_WORK_US: u64 = 500_000;
+/// The users that a `userAdmin` may not see count toward the catalog's page, so it must not shrink with `limit`.
+const MIN_FILTERED_PAGE_ITEMS: u32 = 1000;
 
 /// One name, or all names with a prefix. A prefix sorts before the names that it covers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +64,9 @@ struct Listing {
     limit: Option<u32>,
     name_count: u32,
     items: RawArrayBuf,
+    /// The initial size of `ranges`.
+    range_bytes: usize,
+    memory_charge: Option<Charge>,
 }
 
 /// Items with their names, and the `after` value of the catalog's next page.
@@ -159,7 +170,8 @@ fn restrict_ranges(ranges: Vec<NameRange>, prefix: &str) -> VecDeque<NameRange> 
         range if range.prefix.starts_with(prefix) => Some(range),
         range => range.contains_name(prefix).then(|| NameRange { prefix: prefix.into(), is_exact: false }),
     };
-    let mut ranges: Vec<_> = ranges.into_iter().filter_map(restrict).collect();
+    let ranges = ranges.into_iter().filter_map(restrict);
+    let mut ranges: Vec<_> = ranges.filter(|range| range.prefix.len() <= MAX_NAME_BYTES).collect();
     ranges.sort();
     ranges.dedup_by(|later, earlier| earlier.contains_name(&later.prefix));
     ranges.into()
@@ -181,7 +193,10 @@ impl Listing {
         if let Some(after) = after {
             ranges.retain(|range| *after < *range.prefix || (!range.is_exact && range.contains_name(after)));
         }
-        let (after, items) = (after.map(String::from), RawArrayBuf::new());
+        // The truncation does not change which names follow `after`, and bounds a query that outlives its request.
+        let (after, items) = (after.map(|after| format!("{after:.MAX_NAME_BYTES$}")), RawArrayBuf::new());
+        let name_bytes: usize = ranges.iter().map(|range| range.prefix.len()).sum();
+        let range_bytes = ranges.capacity() * size_of::<NameRange>() + name_bytes;
         let filter = RawDocumentBuf::new();
         Ok(Self {
             build_query,
@@ -196,6 +211,8 @@ impl Listing {
             limit,
             name_count: 0,
             items,
+            range_bytes,
+            memory_charge: None,
         })
     }
 
@@ -206,16 +223,26 @@ impl Listing {
         client: ClientRequest,
         respond: Responder,
     ) {
-        let remaining_count = self.limit.unwrap_or(MAX_PAGE_ITEMS).saturating_sub(self.name_count);
-        let Some(range) = self.ranges.front().filter(|_| remaining_count > 0 && !self.is_full()).cloned() else {
+        if let Err(error) = worker.check_next_step(context, &client).and_then(|()| self.update_charge(worker, &client))
+        {
+            return respond(worker, context, Err(error));
+        }
+        let Some(range) = self.ranges.front().filter(|_| !self.is_full()).cloned() else {
             let (now_ms, random_seed) = (context.get_unix_time_ms(), context.generate_random());
-            return worker.await_request_job(context, client, move || self.build_reply(now_ms, random_seed), respond);
+            let build_reply = move || {
+                catch_panic(|| self.build_reply(now_ms, random_seed))
+                    .unwrap_or_else(|panic| Err(CommandError::new(ErrorCode::InternalError, panic.to_string())))
+            };
+            return worker.await_request_job(context, client, build_reply, respond);
         };
-        let limit = if range.is_exact { 1 } else { remaining_count };
+        let limit = match (range.is_exact, &self.user_admin) {
+            (true, _) => 1,
+            (false, Some(_)) => self.get_remaining_count().max(MIN_FILTERED_PAGE_ITEMS),
+            (false, None) => self.get_remaining_count(),
+        };
         let after = self.after.clone().filter(|after| *after >= range.prefix);
         let query = (self.build_query)(PageRequest { prefix: range.prefix.clone(), after, limit });
-        let correlation_id = worker.directory.start_query(worker.now, query);
-        worker.continuations.await_directory_event(correlation_id, move |worker, context, result| {
+        worker.await_request_query(context, client, query, move |worker, context, result| {
             match result.and_then(|reply| self.build_items(reply)) {
                 Ok(page) => {
                     self.append_page(&range, page);
@@ -224,6 +251,20 @@ impl Listing {
                 Err(error) => respond(worker, context, Err(error)),
             }
         });
+    }
+
+    fn update_charge(&mut self, worker: &mut FrontWorker, client: &ClientRequest) -> Result {
+        let size_bytes = self.range_bytes + self.items.as_bytes().len();
+        let user = worker.find_connection(client).and_then(|connection| Some(connection.get_session_user()?.id));
+        let Some(user) = user.filter(|_| size_bytes >= MIN_CHARGED_REPLY_BYTES) else { return Ok(()) };
+        let pool = &worker.shared.reply_memory;
+        self.memory_charge = None;
+        self.memory_charge = Some(pool.try_reserve(worker.now, Account::User(user), size_bytes).ok_or_else(|| {
+            let message =
+                format!("the user's listings exceed their share of max_reply_memory_bytes of {}", pool.get_limit());
+            CommandError::new(ErrorCode::ExceededMemoryLimit, message)
+        })?);
+        Ok(())
     }
 
     fn append_page(&mut self, range: &NameRange, (items, next): NamedItems) {
@@ -238,13 +279,19 @@ impl Listing {
             self.items.push(item);
         }
         match next.filter(|_| !range.is_exact) {
+            // `next` may be a name that the user must not see.
+            Some(_) if self.is_full() => {}
             Some(next) => self.after = Some(next),
             None => drop(self.ranges.pop_front()),
         }
     }
 
+    fn get_remaining_count(&self) -> u32 {
+        self.limit.unwrap_or(MAX_PAGE_ITEMS).saturating_sub(self.name_count)
+    }
+
     fn is_full(&self) -> bool {
-        self.items.as_bytes().len() >= MAX_PAGE_BYTES
+        self.get_remaining_count() == 0 || self.items.as_bytes().len() >= MAX_PAGE_BYTES
     }
 
     fn select_items(&self, now_ms: i64, random_seed: u64) -> Result<RawArrayBuf> {

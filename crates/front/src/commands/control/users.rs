@@ -55,7 +55,7 @@ impl Secret {
         let salt = generate_random_bytes::<SALT_BYTES>(context);
         let iteration_count = worker.shared.settings.options.scram_iteration_count.max(MIN_ITERATION_COUNT);
         let derive = move || derive_verifier(&password, &salt, iteration_count);
-        worker.continuations.await_job(context, derive, move |worker, context, result| match result {
+        worker.await_request_job(context, client, derive, move |worker, context, result| match result {
             Ok(verifier) => worker.run_catalog_command(context, client, build_command(Box::new(verifier)), respond),
             Err(error) => respond(worker, context, Err(error)),
         });

@@ -171,6 +171,12 @@ impl FeedCursor {
         }
     }
 
+    /// Assumes an entry of `later_events` for each shard, and B-trees with half-full nodes and one further node.
+    pub fn estimate_size_bytes(&self) -> usize {
+        const ENTRIES_PER_NODE: usize = 11;
+        (2 * self.shards.len() + ENTRIES_PER_NODE) * size_of::<(ShardId, ShardCursor, ShardId, FeedPosition)>()
+    }
+
     pub fn get_region(&self) -> Option<RegionId> {
         self.scope.region
     }
