@@ -43,7 +43,7 @@ def exhaust_share(session: ClientSession) -> list[int]:
     """Opens ever smaller streams until the smallest one is refused, and returns their cursor ids."""
     cursor_ids = []
     for filter_bytes in (1_000_000, 50_000, 0):
-        with pytest.raises(OperationFailure, match="change streams exceed their share") as failure:  # noqa: PT012
+        with pytest.raises(OperationFailure, match="change streams exceed their share") as failure:
             for _ in range(100):
                 cursor_ids.append(open_stream(session, filter_bytes)["id"])
         assert failure.value.code == EXCEEDED_MEMORY_LIMIT
