@@ -99,6 +99,16 @@ def test_refused_commands_of_a_reader_do_not_delay_others(cluster: Cluster, is_c
 
 
 @pytest.mark.slow
+def test_refused_commands_with_long_options_do_not_delay_others(cluster: Cluster) -> None:
+    """The audit log has `roles`, and only a command that may take effect needs all of them there."""
+    message = encode_message("admin", {"createUser": "member", "roles": ["read"] * 120_000})
+    load, probes = Load("reader", message, 64), [Probe("bystander", "other", SMALL_FIND)]
+    run_load(cluster.base_port, load, probes, duration_s=6)
+    require_condition(set(load.reply_codes) == {13}, f"all requests are refused: {load.reply_codes}")
+    check_probes(probes, max_duration_s=0.5)
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("has_distinct_names", [True, False], ids=CASES)
 def test_expired_listings_release_the_memory_of_the_front(cluster: Cluster, has_distinct_names: bool) -> None:
     """One connection sends 30 `usersInfo` of 20 MB with `maxTimeMS`, one at a time. The control repeats one name."""
@@ -122,7 +132,6 @@ def test_expired_listings_release_the_memory_of_the_front(cluster: Cluster, has_
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Refused grants occupy the catalog's leader")
 @pytest.mark.parametrize("role_count", [1000, 1], ids=CASES)
 def test_refused_grants_do_not_stop_the_catalog(cluster: Cluster, role_count: int) -> None:
     """A `userAdmin` repeats a grant of `root` to one of its users, which the catalog refuses with 13."""

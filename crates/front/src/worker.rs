@@ -54,6 +54,8 @@ pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const MEMORY_SHARE_FACTOR: usize = 1;
 /// The `share_factor` for connections and cursors: one account gets about four fifths.
 const COUNT_SHARE_FACTOR: usize = 15;
+/// The catalog executes changes of existing users even while it is overloaded, so the fronts bound its queue of them.
+const MAX_USER_CHANGES: usize = 4096;
 /// A message of any size must fit in a memory pool beside its reserve.
 const MIN_MEMORY_POOL_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 pub const MISSING_PROOF_CAUSE: &str = "this front cannot reach the directories of a majority of regions, so it cannot \
@@ -78,6 +80,8 @@ pub struct SharedState {
     pub(crate) request_memory: Arc<FairPool>,
     pub(crate) reply_memory: Arc<FairPool>,
     pub(crate) stream_memory: Arc<FairPool>,
+    /// The changes of existing users that await the catalog, by sender.
+    pub(crate) user_changes: Arc<FairPool>,
     pub(crate) feed_pacer: FeedPacer,
     pub(crate) quarantine: Quarantine,
     pub(crate) slow_log_limiter: SlowLogLimiter,
@@ -107,6 +111,7 @@ impl SharedState {
             request_memory: create_memory_pool(settings.options.max_request_memory_bytes),
             reply_memory: create_memory_pool(settings.options.max_reply_memory_bytes),
             stream_memory: create_memory_pool(settings.options.max_request_memory_bytes),
+            user_changes: FairPool::new(MAX_USER_CHANGES, MEMORY_SHARE_FACTOR),
             feed_pacer: FeedPacer::default(),
             quarantine: Quarantine::default(),
             slow_log_limiter: SlowLogLimiter::default(),

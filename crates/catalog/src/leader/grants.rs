@@ -9,6 +9,7 @@ use super::Catalog;
 use super::commands::build_rejection;
 use super::last_drops::build_drop_position_key;
 use super::state::Blocked;
+use super::users::{build_grant_key, index_grants};
 use crate::rows::{Row, Table, define_struct_layout, read_entry, read_value};
 use hearthdb_base::DatabaseId;
 use hearthdb_base::cluster_version::is_version_5_active;
@@ -18,6 +19,7 @@ use hearthdb_protocol::catalog::{
 };
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::{Caller, LeaderContext};
+use std::collections::BTreeMap;
 
 /// The grants that precede the latest update of a user, by their patterns. The rows are in `Table::Metadata`.
 type GrantPositions = Vec<(String, NamesPosition)>;
@@ -34,10 +36,13 @@ fn iterate_owner_grants<'a>(
     user: &'a User,
     earlier_grants: &'a GrantPositions,
 ) -> impl Iterator<Item = (&'a RoleGrant, NamesPosition)> {
-    user.roles.iter().filter(|grant| grant.role == Role::DbOwner).map(|grant| {
-        let earlier = earlier_grants.iter().find(|(pattern, _)| *pattern == grant.database_pattern);
-        (grant, earlier.map_or(user.get_grant_position(), |(_, position)| *position))
-    })
+    // The first position of a repeated pattern applies.
+    let positions: BTreeMap<_, _> =
+        earlier_grants.iter().rev().map(|(pattern, position)| (pattern, *position)).collect();
+    user.roles
+        .iter()
+        .filter(|grant| grant.role == Role::DbOwner)
+        .map(move |grant| (grant, positions.get(&grant.database_pattern).copied().unwrap_or(user.get_grant_position())))
 }
 
 impl Catalog {
@@ -56,7 +61,8 @@ impl Catalog {
         let stored =
             self.state.read_row(context, Table::Metadata, &build_grants_key(&old_user.name))?.unwrap_or_default();
         let grants = iterate_owner_grants(old_user, &stored);
-        let grants = grants.filter(|(grant, _)| user.is_some_and(|user| user.roles.contains(grant)));
+        let new_grants = index_grants(user.map_or(&[], |user| &user.roles));
+        let grants = grants.filter(|(grant, _)| new_grants.contains(&build_grant_key(grant)));
         Ok(grants.map(|(grant, position)| (grant.database_pattern.clone(), position)).collect())
     }
 

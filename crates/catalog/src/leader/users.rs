@@ -9,6 +9,7 @@ use hearthdb_protocol::catalog::{
     UserChange, UserFieldVersions, UserId,
 };
 use hearthdb_protocol::service::LeaderContext;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const USER_EXISTS_CODE: i32 = 51003;
@@ -19,6 +20,14 @@ pub fn is_root(user: &User) -> bool {
 
 fn can_manage_user(actor: &User, user: &User) -> bool {
     actor.can_manage_user(&user.roles, user.auto_create_region.is_some())
+}
+
+pub fn build_grant_key(grant: &RoleGrant) -> (Role, &str) {
+    (grant.role, &grant.database_pattern)
+}
+
+pub fn index_grants(grants: &[RoleGrant]) -> BTreeSet<(Role, &str)> {
+    grants.iter().map(build_grant_key).collect()
 }
 
 /// Returns `old_user` as `change` at `position` leaves it, or `None` if `change` is not an update.
@@ -32,18 +41,18 @@ fn build_updated_user(
         UserChange::Create { .. } | UserChange::Drop => return None,
         UserChange::Update { verifier, roles, auto_create_region } => (verifier, roles.clone(), auto_create_region),
         UserChange::GrantRoles(grants) => {
-            let mut roles = old_user.roles.clone();
-            for grant in grants {
-                roles.extend((!roles.contains(grant)).then(|| grant.clone()));
-            }
-            (&None, Some(roles), &None)
+            let mut known_grants = index_grants(&old_user.roles);
+            let new_grants = grants.iter().filter(|grant| known_grants.insert(build_grant_key(grant)));
+            (&None, Some(old_user.roles.iter().chain(new_grants).cloned().collect()), &None)
         }
         UserChange::RevokeRoles(grants) => {
-            (&None, Some(old_user.roles.iter().filter(|grant| !grants.contains(grant)).cloned().collect()), &None)
+            let revoked_grants = index_grants(grants);
+            let roles = old_user.roles.iter().filter(|grant| !revoked_grants.contains(&build_grant_key(grant)));
+            (&None, Some(roles.cloned().collect()), &None)
         }
     };
     let roles = new_roles.as_ref().unwrap_or(&old_user.roles).clone();
-    let is_revocation = verifier.is_some() || old_user.roles.iter().any(|grant| !roles.contains(grant));
+    let is_revocation = verifier.is_some() || !index_grants(&old_user.roles).is_subset(&index_grants(&roles));
     let next_revocation_count = increment_in_history(old_user.revocation_count, history);
     let old_versions = old_user.field_versions;
     let version = position.0.max(old_versions.get_highest() + 1);
@@ -113,7 +122,9 @@ impl Catalog {
             }
             _ => match self.read_user(context, name)? {
                 Some(user) => {
-                    can_manage_user(&actor, &user)
+                    // A grant that the actor may not give is rejected before any work on the user's other roles.
+                    !matches!(change, UserChange::GrantRoles(grants) if !grants.is_empty() && !actor.can_manage_user(grants, false))
+                        && can_manage_user(&actor, &user)
                         && build_updated_user(&user, change, &self.state.metadata.history, NamesPosition::default())
                             .is_none_or(|user| can_manage_user(&actor, &user))
                 }

@@ -118,7 +118,7 @@ impl FrontWorker {
     ) -> Result {
         check_item_count(command)?;
         let audit_record = Rc::new(AuditRecord::new(&user, command)?);
-        let start_record = (request.kind == RequestKind::Write).then(|| audit_record.clone());
+        let start_record = audit_record.clone();
         self.mark_control_request(&request);
         // A command that the catalog has not answered outlives a request that has timed out.
         let memory_charge =
@@ -140,7 +140,12 @@ impl FrontWorker {
         }
         self.start_origin_check(&request, command);
         start_command(self, context, ControlRequest { user, client: request, command, respond })?;
-        start_record.inspect(|record| record.log_start());
+        if request.kind == RequestKind::Write || command.name == "usersInfo" {
+            start_record.complete_arguments(command);
+        }
+        if request.kind == RequestKind::Write {
+            start_record.log_start();
+        }
         Ok(())
     }
 

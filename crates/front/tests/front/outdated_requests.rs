@@ -206,7 +206,8 @@ fn limit_the_memory_of_waiting_listings_and_release_it_at_their_timeout() {
             .for_each(|&connection| front.deliver_event(Event::ClientData { connection, data: &message }));
         front.advance_time(1100);
         let codes = connections.map(|connection| front.poll_reply(connection).unwrap().get_i32("code").unwrap());
-        assert_eq!(codes, [50, 50, 50, 50, 146]);
+        // Each has 12.1 MB, and the share is 42 MB.
+        assert_eq!(codes, [50, 50, 50, 146, 146]);
     }
 }
 
@@ -242,4 +243,23 @@ fn count_the_items_of_a_control_command_first() {
     for (name, count) in [("createDatabases", 10_001), ("createUsers", 10_001), ("usersInfo", 50_001)] {
         assert_failure(&front.run_command(alice, doc! { name: vec!["x"; count], "$db": "admin" }), 16, &[]);
     }
+}
+
+#[test]
+fn bound_the_user_changes_that_outlive_their_requests() {
+    let (mut front, _) = start_front();
+    let connections = [(); 100].map(|()| front.connect_user("root"));
+    let message = encode_command(&doc! { "dropUser": "bob", "maxTimeMS": 1, "$db": "admin" });
+    let send_commands = |front: &mut Fixture| {
+        connections
+            .iter()
+            .for_each(|&connection| front.deliver_event(Event::ClientData { connection, data: &message }));
+        front.advance_time(2);
+        connections.map(|connection| front.poll_reply(connection).unwrap().get_i32("code").unwrap())
+    };
+    let codes = Vec::from_iter((0..20).flat_map(|_| send_commands(&mut front)));
+    assert_eq!(codes, [[50].repeat(1792), [462].repeat(208)].concat());
+    // The calls to the catalog time out.
+    front.advance_time(11_000);
+    assert_eq!(send_commands(&mut front), [50; 100]);
 }

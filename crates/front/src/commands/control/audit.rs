@@ -21,7 +21,7 @@ use capacity::LogAccount;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::archive::validate_url;
 use hearthdb_protocol::catalog::User;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::fmt::{self, Write};
@@ -79,7 +79,7 @@ pub struct AuditRecord {
     user_name: String,
     command_name: String,
     database_name: String,
-    arguments: Arguments,
+    arguments: RefCell<Arguments>,
     /// Set from `log_start` until `log_outcome`.
     is_running: Cell<bool>,
     has_outcome: Cell<bool>,
@@ -92,6 +92,7 @@ struct Arguments {
     item_ends: Vec<usize>,
     /// Where `text` has the name of a user, with its quotes.
     user_names: Vec<Range<usize>>,
+    is_truncated: bool,
 }
 
 impl Arguments {
@@ -99,6 +100,7 @@ impl Arguments {
         let mut writer = ArgumentWriter { command_name: command.name, max_bytes, output: Self::default() };
         if writer.write_document(&command.body).is_err() {
             writer.output.text.push_str("...");
+            writer.output.is_truncated = true;
         }
         writer.output
     }
@@ -131,9 +133,18 @@ impl Arguments {
 }
 
 impl AuditRecord {
-    /// Fails if the log has no capacity for the record, in which case the command must not start.
+    /// Fails if the log has no capacity for the record, in which case the command must not start. The arguments are
+    /// truncated until `complete_arguments`, so that a rejection takes a bounded time.
     pub fn new(user: &User, command: &Command<'_>) -> Result<Self, CommandError> {
-        Self::build_record(user, command.name, command.database, || Arguments::from_command(command, usize::MAX))
+        let max_bytes = if user.has_any_role(&[]) { MAX_REJECTED_ROOT_ARGUMENTS_BYTES } else { RECORD_TARGET_BYTES };
+        Self::build_record(user, command.name, command.database, || Arguments::from_command(command, max_bytes))
+    }
+
+    /// Must precede `log_start`.
+    pub fn complete_arguments(&self, command: &Command<'_>) {
+        if self.arguments.borrow().is_truncated && !self.has_outcome.get() {
+            self.arguments.replace(Arguments::from_command(command, usize::MAX));
+        }
     }
 
     fn build_record(
@@ -149,7 +160,7 @@ impl AuditRecord {
             user_name: user.name.clone(),
             command_name: command_name.into(),
             database_name: format!("{database_name:.MAX_STRING_CHARACTERS$}"),
-            arguments: build_arguments(),
+            arguments: RefCell::new(build_arguments()),
             is_running: Cell::new(false),
             has_outcome: Cell::new(false),
         })
@@ -192,9 +203,10 @@ impl AuditRecord {
         failed_indexes: Option<Vec<usize>>,
         is_logged: impl Fn(&str) -> bool,
     ) {
-        let parts = self.arguments.split_parts();
+        let all_arguments = self.arguments.borrow();
+        let parts = all_arguments.split_parts();
         for (part_index, (part, item_indexes)) in parts.iter().enumerate() {
-            let arguments = self.arguments.format_part(part.clone(), &is_logged);
+            let arguments = all_arguments.format_part(part.clone(), &is_logged);
             let failed_items: Vec<_> =
                 failed_indexes.iter().flatten().filter(|index| item_indexes.contains(*index)).collect();
             tracing::info!(
@@ -237,11 +249,8 @@ impl FrontWorker {
         command: &Command<'_>,
     ) -> Option<AuditRecord> {
         find_control_handler(command.name)?;
-        let user = self.find_user_to_log(request)?;
-        let max_bytes = if user.has_any_role(&[]) { MAX_REJECTED_ROOT_ARGUMENTS_BYTES } else { RECORD_TARGET_BYTES };
-        let build_arguments = || Arguments::from_command(command, max_bytes);
         // Nothing would bound the records of the rejections that a lack of capacity causes.
-        AuditRecord::build_record(user, command.name, command.database, build_arguments).ok()
+        AuditRecord::new(self.find_user_to_log(request)?, command).ok()
     }
 
     /// Logs a control command that cannot be parsed, without its database and arguments.

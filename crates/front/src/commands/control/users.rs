@@ -5,6 +5,7 @@ use super::{ClientRequest, ControlRequest, FrontWorker, Responder, Result, valid
 use crate::authorization::{ADMIN_DATABASE, ROLES, get_role_name, validate_database_name};
 use crate::commands::arguments::{Arguments, FromField, build_unsupported_error};
 use crate::connection::scram::{MECHANISM, MIN_ITERATION_COUNT, derive_verifier};
+use crate::fair_pool::Account;
 use crate::worker::generate_random_bytes;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
@@ -124,6 +125,24 @@ pub fn create_users(worker: &mut FrontWorker, context: &mut dyn Context, request
     run_bulk_command(worker, context, request.client, users.into_iter().map(build_item).collect(), request.respond)
 }
 
+/// Returns `respond` with a charge for one change by `sender`, which lasts beyond a timeout of its request.
+fn reserve_user_change(worker: &FrontWorker, sender: &User, respond: Responder) -> Result<Responder> {
+    let pool = &worker.shared.user_changes;
+    let charge = pool.try_reserve(worker.now, Account::User(sender.id), 1).ok_or_else(|| {
+        let message = format!(
+            "the command was not executed: user '{}' has reached its share of the {} changes of users that may be in \
+             progress on a front",
+            sender.name,
+            pool.get_limit()
+        );
+        CommandError::new(ErrorCode::IngressRequestRateLimitExceeded, message)
+    })?;
+    Ok(Box::new(move |worker, context, result| {
+        drop(charge);
+        respond(worker, context, result);
+    }))
+}
+
 pub fn update_user(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     request.require_any_role(&[Role::UserAdmin])?;
     let arguments = Arguments::from_command(&request.command.body, &USER_FIELDS[1..])?;
@@ -137,8 +156,9 @@ pub fn update_user(worker: &mut FrontWorker, context: &mut dyn Context, request:
         name,
         change: UserChange::Update { verifier, roles, auto_create_region },
     };
-    let ControlRequest { client, respond, .. } = request;
-    match Secret::parse(arguments)? {
+    let (client, secret) = (request.client, Secret::parse(arguments)?);
+    let respond = reserve_user_change(worker, &request.user, request.respond)?;
+    match secret {
         Some(secret) => secret.run_command(worker, context, client, respond, |verifier| build_command(Some(verifier))),
         None => worker.run_catalog_command(context, client, build_command(None), respond),
     }
@@ -156,7 +176,8 @@ pub fn change_roles(worker: &mut FrontWorker, context: &mut dyn Context, request
     }
     let change = if command_name == "grantRolesToUser" { UserChange::GrantRoles } else { UserChange::RevokeRoles };
     let command = Command::ChangeUser { actor: request.user.to_actor(), name, change: change(roles) };
-    worker.run_catalog_command(context, request.client, command, request.respond);
+    let respond = reserve_user_change(worker, &request.user, request.respond)?;
+    worker.run_catalog_command(context, request.client, command, respond);
     Ok(())
 }
 
@@ -164,7 +185,8 @@ pub fn drop_user(worker: &mut FrontWorker, context: &mut dyn Context, request: C
     request.require_any_role(&[Role::UserAdmin])?;
     let name = validate_name("user", Arguments::from_command(&request.command.body, &[])?.get_required("dropUser")?)?;
     let command = Command::ChangeUser { actor: request.user.to_actor(), name, change: UserChange::Drop };
-    worker.run_catalog_command(context, request.client, command, request.respond);
+    let respond = reserve_user_change(worker, &request.user, request.respond)?;
+    worker.run_catalog_command(context, request.client, command, respond);
     Ok(())
 }
 
