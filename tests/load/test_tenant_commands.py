@@ -170,6 +170,30 @@ def test_user_admin_pages_past_other_users_in_time(limit: int) -> None:
         assert_promise(max(durations_s) < 10, f"usersInfo with limit={limit} took {durations_s} s in {cluster.regions}")
 
 
+@pytest.mark.parametrize("limit", [1, 2, 1000])
+def test_pages_of_a_user_admin_have_all_its_users_and_no_other_name(cluster: Cluster, limit: int) -> None:
+    """The catalog's pages have 1,000 users, and end with one of another tenant."""
+    admin = cluster.client.admin
+    credentials = admin.command("usersInfo", "reader", showCredentials=True)["users"][0]["credentials"]
+    databases = {f"app_{index:04}": "tenant_1" if index in (0, 1, 1500, 2499) else "other" for index in range(2500)}
+    users = [
+        {"user": name, "credentials": credentials, "roles": [{"role": "read", "db": database}]}
+        for name, database in databases.items()
+    ]
+    require_condition(admin.command("createUsers", users)["n"] == len(users), "all users are created")
+    sign_up, names = cluster.connect_client(username="sign_up", password=PASSWORD), []
+    options: dict[str, str] = {}
+    while True:
+        reply = sign_up.admin.command("usersInfo", 1, limit=limit, **options)
+        assert len(reply["users"]) <= limit
+        names += [user["user"] for user in reply["users"]]
+        if "next" not in reply:
+            break
+        assert reply["next"] == names[-1]
+        options = {"after": reply["next"]}
+    assert names == ["app_0000", "app_0001", "app_1500", "app_2499", "reader", "sign_up"]
+
+
 def open_streams_and_drop_user(cluster: Cluster, filter_bytes: int, stream_count: int) -> str:
     """`reader` opens streams for at most 40 s, disconnects and is dropped. Describes the front 12 s later."""
     pipeline = [{"$changeStream": {}}, {"$match": {"fullDocument.text": "x" * filter_bytes}}]

@@ -31,12 +31,12 @@ def open_stream(session: ClientSession, filter_bytes: int = 0, is_feed: bool = F
     stage = {"allChangesForCluster": is_feed, **options}
     pipeline = [{"$changeStream": stage}, {"$match": {"fullDocument.text": {"$ne": "x" * filter_bytes}}}]
     database = session.client["admin" if is_feed else "tenant"]
-    return database.command("aggregate", 1, pipeline=pipeline, cursor={}, session=session)["cursor"]
+    return dict(database.command("aggregate", 1, pipeline=pipeline, cursor={}, session=session)["cursor"])
 
 
 def read_batch(session: ClientSession, cursor: Document) -> list[Document]:
     command = {"getMore": cursor["id"], "collection": "$cmd.aggregate", "maxTimeMS": 100}
-    return session.client.tenant.command(command, session=session)["cursor"]["nextBatch"]
+    return list(session.client.tenant.command(command, session=session)["cursor"]["nextBatch"])
 
 
 def exhaust_share(session: ClientSession) -> list[int]:
