@@ -184,7 +184,7 @@ def test_pages_of_a_user_admin_have_all_its_users_and_no_other_name(cluster: Clu
     sign_up, names = cluster.connect_client(username="sign_up", password=PASSWORD), []
     options: dict[str, str] = {}
     while True:
-        reply = sign_up.admin.command("usersInfo", 1, limit=limit, **options)
+        reply = sign_up.admin.command({"usersInfo": 1, "limit": limit, **options})
         assert len(reply["users"]) <= limit
         names += [user["user"] for user in reply["users"]]
         if "next" not in reply:
