@@ -43,7 +43,6 @@ def check_probes(probes: list[Probe], max_duration_s: float) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("One user's listing filters occupy the front's job pool")
 @pytest.mark.parametrize("is_listing", [True, False], ids=CASES)
 def test_listing_filters_of_a_reader_do_not_stop_others(cluster: Cluster, is_listing: bool) -> None:
     """The control sends the same filter from as many connections in a `find`."""
@@ -62,7 +61,6 @@ def test_listing_filters_of_a_reader_do_not_stop_others(cluster: Cluster, is_lis
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("One user's password jobs occupy the front's job pool")
 @pytest.mark.parametrize("command_name", ["createUsers", "createDatabases"], ids=CASES)
 def test_bulk_creation_does_not_stop_others(cluster: Cluster, command_name: str) -> None:
     """Three bulk commands of 10,000 items. Their sender has been dropped and disconnected when the probes start."""
@@ -87,7 +85,6 @@ def test_bulk_creation_does_not_stop_others(cluster: Cluster, command_name: str)
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Refused control commands occupy the front's thread")
 @pytest.mark.parametrize("is_control_command", [True, False], ids=CASES)
 def test_refused_commands_of_a_reader_do_not_delay_others(cluster: Cluster, is_control_command: bool) -> None:
     """Each request has the same 150,000 strings, 2 MB, and is refused: the trigger's with 16, the control's with 13."""
@@ -102,7 +99,16 @@ def test_refused_commands_of_a_reader_do_not_delay_others(cluster: Cluster, is_c
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Listings outlive their request and its memory charge")
+def test_refused_commands_with_long_options_do_not_delay_others(cluster: Cluster) -> None:
+    """The audit log has `roles`, and only a command that may take effect needs all of them there."""
+    message = encode_message("admin", {"createUser": "member", "roles": ["read"] * 120_000})
+    load, probes = Load("reader", message, 64), [Probe("bystander", "other", SMALL_FIND)]
+    run_load(cluster.base_port, load, probes, duration_s=6)
+    require_condition(set(load.reply_codes) == {13}, f"all requests are refused: {load.reply_codes}")
+    check_probes(probes, max_duration_s=0.5)
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("has_distinct_names", [True, False], ids=CASES)
 def test_expired_listings_release_the_memory_of_the_front(cluster: Cluster, has_distinct_names: bool) -> None:
     """One connection sends 30 `usersInfo` of 20 MB with `maxTimeMS`, one at a time. The control repeats one name."""
@@ -126,7 +132,6 @@ def test_expired_listings_release_the_memory_of_the_front(cluster: Cluster, has_
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Refused grants occupy the catalog's leader")
 @pytest.mark.parametrize("role_count", [1000, 1], ids=CASES)
 def test_refused_grants_do_not_stop_the_catalog(cluster: Cluster, role_count: int) -> None:
     """A `userAdmin` repeats a grant of `root` to one of its users, which the catalog refuses with 13."""
@@ -144,7 +149,6 @@ def test_refused_grants_do_not_stop_the_catalog(cluster: Cluster, role_count: in
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A page of users takes one round trip per foreign user")
 @pytest.mark.parametrize("limit", [1, 1000], ids=CASES)
 def test_user_admin_pages_past_other_users_in_time(limit: int) -> None:
     """600 users of other tenants sort before those that `sign_up` manages. One front is 60 ms from the catalog."""
@@ -164,6 +168,30 @@ def test_user_admin_pages_past_other_users_in_time(limit: int) -> None:
             durations_s.append(round(time.monotonic() - start_time, 2))
             require_condition(names in ([], ["member"], ["member", "sign_up"]), f"names={names} are the visible ones")
         assert_promise(max(durations_s) < 10, f"usersInfo with limit={limit} took {durations_s} s in {cluster.regions}")
+
+
+@pytest.mark.parametrize("limit", [1, 2, 1000])
+def test_pages_of_a_user_admin_have_all_its_users_and_no_other_name(cluster: Cluster, limit: int) -> None:
+    """The catalog's pages have 1,000 users, and end with one of another tenant."""
+    admin = cluster.client.admin
+    credentials = admin.command("usersInfo", "reader", showCredentials=True)["users"][0]["credentials"]
+    databases = {f"app_{index:04}": "tenant_1" if index in (0, 1, 1500, 2499) else "other" for index in range(2500)}
+    users = [
+        {"user": name, "credentials": credentials, "roles": [{"role": "read", "db": database}]}
+        for name, database in databases.items()
+    ]
+    require_condition(admin.command("createUsers", users)["n"] == len(users), "all users are created")
+    sign_up, names = cluster.connect_client(username="sign_up", password=PASSWORD), []
+    options: dict[str, str] = {}
+    while True:
+        reply = sign_up.admin.command({"usersInfo": 1, "limit": limit, **options})
+        assert len(reply["users"]) <= limit
+        names += [user["user"] for user in reply["users"]]
+        if "next" not in reply:
+            break
+        assert reply["next"] == names[-1]
+        options = {"after": reply["next"]}
+    assert names == ["app_0000", "app_0001", "app_1500", "app_2499", "reader", "sign_up"]
 
 
 def open_streams_and_drop_user(cluster: Cluster, filter_bytes: int, stream_count: int) -> str:
@@ -192,7 +220,6 @@ def open_streams_and_drop_user(cluster: Cluster, filter_bytes: int, stream_count
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("The commands of open streams are not charged")
 @pytest.mark.parametrize("filter_bytes", [16_000, 10], ids=CASES)
 def test_open_streams_stay_within_the_memory_of_the_front(cluster: Cluster, filter_bytes: int) -> None:
     """96,000 streams are a tenth of `front.max_cursors`."""
@@ -203,7 +230,6 @@ def test_open_streams_stay_within_the_memory_of_the_front(cluster: Cluster, filt
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Open streams take other users' request memory")
 @pytest.mark.parametrize("filter_bytes", [17_000, 10], ids=CASES)
 def test_open_streams_leave_request_memory_for_others(cluster: Cluster, filter_bytes: int) -> None:
     """A stream's command above 16 KiB counts toward `front.max_request_memory_bytes`."""
