@@ -96,6 +96,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Who submits a disk read](storage/disk-reads.md): the worker, because read threads gained nothing at full size; and which reads miss.
 - [What a miss and a purge read and write](storage/miss-cost.md): no speculative reads, and tables that end with their collection.
 - [Evicting rows by their predicted hits](storage/row-eviction.md): what a working set keeps when memory is short.
+- [Two costs that only a small memory budget had](storage/small-budget-costs.md): size sampling in checkpoints, purges of free pages, and the remaining profile.
 - [Excerpts of large documents](storage/excerpts.md): a working set keeps only the small fields that a list returns.
 - [Page faults of a store's worker](storage/page-faults.md): the longest stalls, which another thread now takes.
 - [Erasure](storage/erasure.md): a deadline for deleted bytes in segments and the log.
