@@ -11,7 +11,9 @@ import pytest
 from pymongo.errors import OperationFailure
 
 from control import PASSWORD, create_user, expect_error
-from harness import BINARY_PATH, REPOSITORY_DIRECTORY, Client, Cluster, run_cluster, wait_until
+from harness import BINARY_PATH, REPOSITORY_DIRECTORY, Client, Cluster, assert_promise, run_cluster, wait_until
+from markers import with_trigger
+from scenarios.driver_programs import run_node_script
 
 HOST_UNREACHABLE, UNAVAILABLE_CODE, UNAVAILABLE_EXIT_CODE = 6, 133, 3
 PROGRAM_DIRECTORY = REPOSITORY_DIRECTORY / "tests/support/programs"
@@ -73,6 +75,15 @@ def test_driver_with_default_settings_leaves_a_cut_off_front(cluster: Cluster, p
     written_count = cluster.connect_client(front_index=1)[database.name].entries.count_documents({})
     write_count = sum(index % 3 > 0 for index in range(request_count))
     assert written_count >= write_count - (request_count - outcome_counts["ok"])
+
+
+@pytest.mark.known_issue("Node.js does not rerun a transaction that waits for a connection when its pool is cleared")
+@pytest.mark.cluster_settings(arguments=("--set", "front.enable_test_commands=true"))
+@with_trigger
+def test_queued_transaction_at_a_redirect(small_cluster: Cluster, is_triggered: bool) -> None:
+    small_cluster.create_named_database()
+    status = run_node_script("queued_transaction.js", small_cluster.get_uri(), isTrigger=is_triggered)
+    assert_promise(status == "ok", f"{status=}")
 
 
 @pytest.mark.parametrize("cluster", [1], indirect=True, ids=["one_thread"])

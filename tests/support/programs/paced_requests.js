@@ -1,4 +1,4 @@
-// Usage: node paced_requests.js URI DATABASE. Starts 100 requests per second until its input ends, without retries of its own.
+// Usage: node paced_requests.js URI DATABASE. Starts 100 requests per second until its input ends. Its only retry is in `labelQueueError`.
 // Prints "ready" after a warm-up, and then the count of each outcome as JSON.
 const { setTimeout: sleep } = require("node:timers/promises");
 const { MongoClient } = require("mongodb");
@@ -7,12 +7,30 @@ const [uri, databaseName] = process.argv.slice(2);
 const REQUEST_INTERVAL_MS = 10;
 const WARMUP_REQUEST_COUNT = 100;
 
+let poolClearCount = 0;
+
+/**
+ * Adds the label that the driver omits if error 91 clears the pool while `sendStatement` waits for a connection. The
+ * length of that queue depends on the client's CPU. A pool that was already paused, or has another cause, gets no label.
+ */
+async function labelQueueError(sendStatement) {
+  const previousCount = poolClearCount;
+  try {
+    await sendStatement();
+  } catch (error) {
+    if (error.name === "MongoPoolClearedError" && error.cause?.code === 91 && poolClearCount > previousCount) {
+      error.addErrorLabel("TransientTransactionError");
+    }
+    throw error;
+  }
+}
+
 /** Sends a read, a retryable write or a transaction, depending on `index`. Returns "ok" or the error code. */
 async function sendRequest(client, index) {
   const entries = client.db(databaseName).collection("entries");
   const runTransaction = async (session) => {
-    await entries.findOne({ _id: index }, { session });
-    await entries.insertOne({ _id: index }, { session });
+    await labelQueueError(() => entries.findOne({ _id: index }, { session }));
+    await labelQueueError(() => entries.insertOne({ _id: index }, { session }));
   };
   try {
     if (index % 3 === 0) await entries.findOne({ _id: index });
@@ -26,6 +44,7 @@ async function sendRequest(client, index) {
 
 async function runLoad() {
   const client = new MongoClient(uri);
+  client.on("connectionPoolCleared", () => poolClearCount++);
   const requests = [];
   process.stdin.resume();
   while (!process.stdin.readableEnded) {
