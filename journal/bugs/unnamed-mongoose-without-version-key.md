@@ -5,7 +5,7 @@
 - **Cause.** With `versionKey: false`, or documents that other programs have written, the first attempt equals that of a plain program.
 - **Wrong guess.** We had concluded that the rerun does too. But the `save()` of an unchanged document checks its existence, with a `find`
   by `_id`. A rule for that find's projection would have missed Mongoose 8, which sends none.
-- **Fix.** The front counts the updates and the finds by `_id` of an unnamed Node.js transaction. A commit's labelled error has a hash of
+- **Fix.** The front counts the updates and the finds by `_id` of an unnamed Node.js transaction. A commit's labelled error [encodes](plain-rerun-refused-by-a-collision.md)
   both counts in its `operationTime`. The next commit, on any front, is refused if it has some fewer updates and as many more finds.
   Only a failed commit changes a time.
 - **Open.** `bulkSave` and a save behind `isModified()` send nothing in place of the update, like a plain rerun that finds the stock sold

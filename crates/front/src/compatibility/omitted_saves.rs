@@ -1,14 +1,14 @@
 //! Recognizes the rerun of Mongoose without its name and without version keys, whose first attempt is that of a plain program.
 //!
 //! The `save` of a document that counts as saved sends a `find` by `_id` in place of its `update`. So a failed commit's
-//! mark has a hash of the attempt's two counts, and the rerun must not commit if it has turned updates into such finds.
+//! mark encodes the attempt's two counts, and the rerun must not commit if it has turned updates into such finds.
 
 use super::session_mark::{MIN_TIME, build_counts_mark, has_counts};
 use crate::commands::parser::{Command, SessionNumber};
 use bson::Timestamp;
 use hearthdb_document::Document;
 
-/// Bounds the comparisons of one commit, and with them the chance of a collision.
+/// Bounds the comparisons of one commit.
 const MAX_OMITTED_SAVE_COUNT: u16 = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -97,6 +97,16 @@ mod tests {
             (&[FindById, FindById, Update], third, false),
         ] {
             assert_eq!(count_statements(mark, shapes).has_omitted_save(transaction), expected, "shapes={shapes:?}");
+        }
+    }
+
+    #[test]
+    fn accept_every_rerun_with_the_same_statements() {
+        let shapes: Vec<_> = [FindById; 60].into_iter().chain([Update]).collect();
+        for number in 1..20_000 {
+            let mark = count_statements(MIN_TIME, &shapes).build_mark(SessionNumber { session: 7, number });
+            let rerun = SessionNumber { session: 7, number: number + 1 };
+            assert!(!count_statements(mark, &shapes).has_omitted_save(rerun), "number={number}");
         }
     }
 }

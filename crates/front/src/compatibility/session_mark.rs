@@ -11,7 +11,7 @@ use super::pending_changes::Amounts;
 use crate::commands::parser::SessionNumber;
 use bson::Timestamp;
 use hearthdb_base::CommitTime;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes no session's time. Some drivers take 0 seconds for a missing time.
 pub const MIN_TIME: Timestamp = Timestamp { time: 1, increment: 0 };
@@ -113,11 +113,13 @@ pub fn is_rerun(time: Timestamp, transaction: SessionNumber, range: u32) -> bool
     matches!(get_kind(time), RERUN_KIND | AMOUNTS_KIND) && is_in_range(time, transaction, range)
 }
 
-/// `is_rerun` is false for the result, for the next `LONG_MARK_RANGE` transactions.
+/// `is_rerun` is false for the result, for the next `LONG_MARK_RANGE` transactions. The results of one `transaction` differ
+/// for up to 446 updates and 511 finds, and beyond that for equal sums.
 fn compute_counts_payload(transaction: SessionNumber, counts: [u16; 2]) -> u32 {
-    let seed = u64::from(counts[0]) << u16::BITS | u64::from(counts[1]);
+    let [update_count, find_count] = counts.map(u32::from);
     let payload = compute_payload(transaction);
-    let offset = xxh3_64_with_seed(&payload.to_le_bytes(), seed) as u32 % (PAYLOAD_MASK - 2 * LONG_MARK_RANGE);
+    let hash = xxh3_64(&payload.to_le_bytes()) as u32 >> 1;
+    let offset = (hash + update_count * 512 + find_count) % (PAYLOAD_MASK - 2 * LONG_MARK_RANGE);
     (payload + LONG_MARK_RANGE + offset) & PAYLOAD_MASK
 }
 
