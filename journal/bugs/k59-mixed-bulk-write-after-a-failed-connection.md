@@ -11,5 +11,6 @@
   correct program.
 - **Failed attempt.** The retry skips the driver's `last_run`, so we looked for a trace of that. A proxy dropped a connection's handshake
   under PyMongo 4.21. The `insert` of the truncated bulk write then had the same fields, options and `txnNumber` as that of a bulk write
-  of inserts alone, with and without the fault. Only a server without sessions prevents the retry, and that has no transactions.
+  of inserts alone, with and without the fault. Only a server without sessions, or a standalone one, prevents the retry. The first has no
+  transactions, and the second neither retryable writes nor a list of several fronts.
 - **Test.** The cases `mixed_bulk_write_after` and `transactional_bulk_write_after` are expected failures.
