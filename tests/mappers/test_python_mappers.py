@@ -33,6 +33,13 @@ def test_beanie_wait_queue_timeout(small_cluster: Cluster, is_triggered: bool) -
     check_beanie_scenario(small_cluster, "wait_queue", is_triggered)
 
 
+@pytest.mark.known_issue("A timeout of the pool loses a bulk save that is the first write", is_deterministic=False)
+@with_trigger
+def test_beanie_wait_queue_timeout_at_first_bulk_save(small_cluster: Cluster, is_triggered: bool) -> None:
+    """The same after a read, and before a BulkWriter."""
+    check_beanie_scenario(small_cluster, "queued_bulk_writer", is_triggered)
+
+
 @with_trigger
 def test_beanie_bulk_writer_with_conflict(small_cluster: Cluster, is_triggered: bool) -> None:
     """Another client changes a document that the callback has read, before a BulkWriter. The control has none."""

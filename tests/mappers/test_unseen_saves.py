@@ -53,6 +53,12 @@ def test_reset_at_first_bulk_save(small_cluster: Cluster, front_count: int, is_t
     check_atomicity(run_with_reset(small_cluster, "firstBulkSave", is_triggered, ports))
 
 
+@with_trigger
+def test_reset_at_first_bulk_save_in_a_busy_pool(small_cluster: Cluster, is_triggered: bool) -> None:
+    """Another request keeps the connection of the read open. In the control, the save uses that connection."""
+    check_atomicity(run_with_reset(small_cluster, "bulkSaveBesideStream", is_triggered))
+
+
 @pytest.mark.known_issue("A network error on a bulk save that is the first statement loses that save")
 @with_trigger
 def test_reset_at_bulk_save_that_is_the_first_statement(small_cluster: Cluster, is_triggered: bool) -> None:
@@ -61,19 +67,7 @@ def test_reset_at_bulk_save_that_is_the_first_statement(small_cluster: Cluster, 
 
 
 @pytest.mark.parametrize(
-    "ending",
-    [
-        "abort",
-        "abort_after_close",
-        "abort_on_other_front",
-        "none",
-        pytest.param(
-            "abort_after_unseen_close",
-            marks=pytest.mark.known_issue(
-                "A bulk save is lost if its front sees neither it nor the connection's close"
-            ),
-        ),
-    ],
+    "ending", ["abort", "abort_after_close", "abort_on_other_front", "none", "abort_after_unseen_close"]
 )
 def test_next_transaction_after_a_read(small_cluster: Cluster, ending: str) -> None:
     """Each client stands for one connection of Beanie's pool. Only `abort` is the application's own."""

@@ -4,6 +4,7 @@ pub mod driver;
 pub mod ended_marks;
 pub mod omitted_saves;
 pub mod pending_changes;
+pub mod pool_generation;
 pub mod rerun_guard;
 pub mod saved_documents;
 pub mod session_mark;

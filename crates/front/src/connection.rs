@@ -24,6 +24,7 @@ use crate::commands::control::RequestOrigin;
 use crate::commands::parser::{TransactionRole, find_transaction_role};
 use crate::compatibility::driver::DriverProperties;
 use crate::compatibility::ended_marks::SessionMark;
+use crate::compatibility::pool_generation::{CheckoutTime, ReplyConnection};
 use crate::compatibility::rerun_guard::SessionRequest;
 use crate::compatibility::saved_documents::SavedDocuments;
 use crate::failure::{Failure, RequestKind};
@@ -42,8 +43,8 @@ use hearthdb_protocol::worker::{ConnectionId, Context};
 use input_buffer::{BufferedMessage, InputBuffer};
 use reply::ClientRequest;
 use reply_memory::UnsentReply;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
 use wire::{
     HEADER_BYTES, MAX_MESSAGE_BYTES, MAX_UNAUTHENTICATED_MESSAGE_BYTES, ReplyFormat, ReplyHeader, read_u32,
     split_length_prefixed,
@@ -101,7 +102,7 @@ pub struct Connection {
     /// The latest request was refused for this mark, which may be that of another session object.
     pub refused_mark: Option<Box<SessionMark>>,
     /// Exists from the first reply of a mapper's transaction until the close, which a `RerunGuard` on any worker can see.
-    liveness: Option<Arc<()>>,
+    checkout_time: Option<CheckoutTime>,
     /// The client has sent its current request after this time.
     pub last_reply_time: Instant,
     /// When the last request ended, or the first bytes of the next one arrived.
@@ -121,9 +122,11 @@ impl Connection {
         }
     }
 
-    /// Returns a reference that dangles once the connection has closed.
-    fn watch_liveness(&mut self) -> Weak<()> {
-        if self.is_closed { Weak::new() } else { Arc::downgrade(self.liveness.get_or_insert_default()) }
+    fn describe_reply(&mut self, now: Instant) -> ReplyConnection {
+        match self.is_closed {
+            true => CheckoutTime::default().describe_reply(self.open_time, now),
+            false => self.checkout_time.get_or_insert_default().describe_reply(self.open_time, now),
+        }
     }
 
     pub fn revoke_user(&mut self, user_id: UserId) {
@@ -203,7 +206,7 @@ impl FrontWorker {
             open_time: self.now,
             resent_transaction: None,
             refused_mark: None,
-            liveness: None,
+            checkout_time: None,
             last_reply_time: self.now,
             last_progress_time: self.now,
             last_resume_time: self.now,
@@ -227,7 +230,7 @@ impl FrontWorker {
     pub(crate) fn release_connection(&mut self, id: ConnectionId) {
         self.record_request_failure(id);
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        (connection.is_closed, connection.input, connection.liveness) = (true, InputBuffer::default(), None);
+        (connection.is_closed, connection.input, connection.checkout_time) = (true, InputBuffer::default(), None);
         if connection.request.is_none() {
             self.connections.remove(&id);
         }

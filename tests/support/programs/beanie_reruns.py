@@ -37,8 +37,8 @@ class Receipt(Document):
 
 
 async def run_scenario(uri: str, database_name: str, scenario: str, is_trigger: bool) -> dict[str, object]:
-    options = {}
-    if scenario == "wait_queue":
+    options, uses_busy_pool = {}, scenario in ("wait_queue", "queued_bulk_writer")
+    if uses_busy_pool:
         options = {"maxPoolSize": POOL_SIZE, "waitQueueTimeoutMS": WAIT_QUEUE_TIMEOUT_MS if is_trigger else None}
     async with AsyncMongoClient(uri, **options) as client, AsyncMongoClient(uri) as observer:
         database, observed_database = client[database_name], observer[database_name]
@@ -52,16 +52,27 @@ async def run_scenario(uri: str, database_name: str, scenario: str, is_trigger: 
 
         # The getMore of an idle change stream stands for any other request of the application that takes POOL_USE_MS.
         streams = []
-        if scenario == "wait_queue":
+        if uses_busy_pool:
             streams = [await database.prices.watch(max_await_time_ms=POOL_USE_MS) for _ in range(POOL_SIZE)]
             await asyncio.gather(*(stream.try_next() for stream in streams))
+
+        async def occupy_pool() -> None:
+            if attempt_count == 1:
+                background_tasks.extend(asyncio.create_task(stream.try_next()) for stream in streams)
+                await asyncio.sleep(0.02)
 
         async def pay_beside_busy_pool(session: AsyncClientSession) -> None:
             order.status = "paid"
             await order.save_changes(session=session)
-            if attempt_count == 1:
-                background_tasks.extend(asyncio.create_task(stream.try_next()) for stream in streams)
-                await asyncio.sleep(0.02)
+            await occupy_pool()
+            await Receipt(amount=10).insert(session=session)
+
+        async def pay_in_bulk_beside_busy_pool(session: AsyncClientSession) -> None:
+            await Price.find_one(session=session)
+            await occupy_pool()
+            order.status = "paid"
+            async with BulkWriter(session=session) as bulk_writer:
+                await order.save_changes(bulk_writer=bulk_writer)
             await Receipt(amount=10).insert(session=session)
 
         async def pay_after_conflict(session: AsyncClientSession) -> None:
@@ -79,7 +90,8 @@ async def run_scenario(uri: str, database_name: str, scenario: str, is_trigger: 
         async def run_attempt(session: AsyncClientSession) -> None:
             nonlocal attempt_count
             attempt_count += 1
-            await (pay_beside_busy_pool if scenario == "wait_queue" else pay_after_conflict)(session)
+            callbacks = {"wait_queue": pay_beside_busy_pool, "queued_bulk_writer": pay_in_bulk_beside_busy_pool}
+            await callbacks.get(scenario, pay_after_conflict)(session)
 
         status = "ok"
         try:

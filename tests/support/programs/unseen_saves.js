@@ -1,5 +1,6 @@
 // Usage: unseen_saves.js URI OPTIONS. Runs one Mongoose transaction that saves an order from outside its callback, and
 // prints its status, its attempt count and the stored order as JSON. OPTIONS has `scenario`, `isTrigger` and `observerUri`.
+const { once } = require("node:events");
 const mongoose = require("mongoose");
 
 const [uri, optionsText] = process.argv.slice(2);
@@ -9,7 +10,8 @@ const DATABASE_NAME = "user_a";
 
 async function openConnection() {
   if (!scenario.startsWith("setClient")) {
-    return mongoose.createConnection(uri, { dbName: DATABASE_NAME, autoCreate: false, autoIndex: false }).asPromise();
+    const options = { dbName: DATABASE_NAME, autoCreate: false, autoIndex: false, monitorCommands: true };
+    return mongoose.createConnection(uri, options).asPromise();
   }
   const client = await new MongoClient(uri.replace("/?", `/${DATABASE_NAME}?`), { maxPoolSize: 1 }).connect();
   return mongoose.createConnection().setClient(client);
@@ -41,6 +43,16 @@ async function main() {
       order.status = "paid";
       await (isTrigger ? Order.bulkSave([order], { session }) : order.save({ session }));
     },
+    async bulkSaveBesideStream(session, attemptIndex) {
+      await Price.findById(1).session(session);
+      if (attemptIndex === 0 && isTrigger) {
+        // Its `getMore` occupies the connection of the read.
+        stream.tryNext().catch(() => {});
+        await once(connection.getClient(), "commandStarted");
+      }
+      order.status = "paid";
+      await Order.bulkSave([order], { session });
+    },
     async bulkSaveAsFirstStatement(session) {
       order.status = "paid";
       await (isTrigger ? Order.bulkSave([order], { session }) : order.save({ session }));
@@ -66,6 +78,11 @@ async function main() {
       await Order.bulkSave([order], { session });
     },
   };
+
+  const stream = connection.db.collection("events").watch([], { maxAwaitTimeMS: 2000 });
+  if (scenario === "bulkSaveBesideStream") {
+    await stream.tryNext();
+  }
 
   let attemptCount = 0;
   const session = await connection.startSession();

@@ -6,8 +6,8 @@
 //! `operationTime`, which the session object sends with its next transaction, on any front.
 //!
 //! Mongoose and Beanie mark the changes of a bulk save as saved also if no front receives it. So their reads get an open
-//! mark, which has the same effect. A labelled error, a commit or an abort replaces it, except for an abort that follows
-//! the close of the last read's connection.
+//! mark, which has the same effect. A labelled error or a commit replaces it. An abort does so only if no write is in
+//! progress, and its connection shows that the driver has kept its pool since the last read.
 //!
 //! The rerun after a labelled error is permitted, and has a mark too. With Mongoose, it is rejected at a save whose
 //! `PendingChanges` may include those of the failed attempt. With Beanie, its commit is rejected unless it has
@@ -22,13 +22,13 @@ use super::driver::{DriverProperties, ObjectMapper, STATELESS_CALLBACKS_NAME};
 use super::ended_marks::SessionMark;
 use super::omitted_saves::StatementShape;
 use super::pending_changes::{LoadedDocuments, PendingChanges, hash_collection_name};
+use super::pool_generation::ReplyConnection;
 use super::saved_documents::SavedDocuments;
 use super::session_mark::{self, LONG_MARK_RANGE, MIN_TIME, build_inexact_time, convert_unix_time};
 use crate::commands::parser::{Command, SessionNumber, TransactionRole};
 use crate::failure::Failure;
 use bson::Timestamp;
 use hearthdb_document::{Document, ErrorCode, Value};
-use std::sync::Weak;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Action {
@@ -92,8 +92,9 @@ pub struct RerunGuard {
     has_repeated_digest: bool,
     /// The highest one that a reply has had.
     rerun_mark: Option<Timestamp>,
-    /// Of the last reply that has had the open mark. It is dangling once that connection has closed.
-    read_connection: Option<Weak<()>>,
+    /// Of the last reply that has had the open mark.
+    read_connection: Option<ReplyConnection>,
+    has_unanswered_write: bool,
     has_acknowledged_write: bool,
     /// The application's objects may differ from those before the callback, above all after an acknowledged write.
     has_changed_objects: bool,
@@ -171,6 +172,10 @@ impl SessionRequest {
 
     pub fn is_commit(&self) -> bool {
         matches!(self.action, Action::Commit { .. })
+    }
+
+    pub fn is_abort(&self) -> bool {
+        self.action == Action::Abort
     }
 
     /// Returns the mapper whose guard the request's transaction needs.
@@ -293,6 +298,7 @@ impl RerunGuard {
             has_repeated_digest: false,
             rerun_mark: None,
             read_connection: None,
+            has_unanswered_write: false,
             has_acknowledged_write: false,
             // Such a transaction is rejected. Its other statements and its abort must not permit a rerun either.
             // Django keeps the session of any failed commit, whether or not the transaction has written.
@@ -321,6 +327,7 @@ impl RerunGuard {
 
     /// Rejects a rerun's write that may add to the changes of a failed attempt.
     pub fn check_statement(&mut self, request: &mut SessionRequest, command: Document<'_>) -> Result<(), Failure> {
+        self.has_unanswered_write |= request.is_write();
         let Some(loaded_documents) = self.loaded_documents.as_mut().filter(|_| self.is_mapper_confirmed) else {
             return Ok(());
         };
@@ -368,16 +375,17 @@ impl RerunGuard {
         if self.has_changed_objects { forbid_rerun(failure) } else { failure }
     }
 
-    /// Returns the `operationTime`. `reply` is `None` for an error, and `connection` for one without a mapper's name.
+    /// Returns the `operationTime`. `reply` is `None` for an error, and `connection` for a statement without a mapper's name.
     pub fn record_reply(
         &mut self,
         request: SessionRequest,
         reply: Option<Document<'_>>,
-        connection: Option<Weak<()>>,
+        connection: Option<ReplyConnection>,
         unix_time_ms: i64,
     ) -> Timestamp {
         let is_acknowledged_write = reply.is_some() && request.action == Action::Write && self.is_mapper_confirmed;
         self.has_acknowledged_write |= is_acknowledged_write;
+        self.has_unanswered_write &= !request.is_write();
         // Also a write that saves no document counts, because a save after it may never reach a front.
         self.has_changed_objects |= is_acknowledged_write;
         let is_open = reply.is_some() && matches!(request.action, Action::Read | Action::Write);
@@ -394,9 +402,12 @@ impl RerunGuard {
         let open_mark = session_mark::build_write_mark(self.start_time, self.transaction);
         // A rerun mark with a digest can exceed the first write mark above `open_mark`, and must not hide a later one.
         let write_mark = session_mark::build_write_mark(self.rerun_mark.unwrap_or(open_mark), self.transaction);
-        let replaces_open_mark = self.read_connection.as_ref().is_some_and(|connection| match request.action {
+        let replaces_open_mark = self.read_connection.as_ref().is_some_and(|read_connection| match request.action {
             Action::Commit { .. } => true,
-            Action::Abort => connection.strong_count() > 0,
+            Action::Abort => {
+                !self.has_unanswered_write
+                    && connection.as_ref().is_some_and(|connection| read_connection.has_same_generation(connection))
+            }
             Action::Read | Action::Write => false,
         });
         let has_bulk_saves =
@@ -406,6 +417,9 @@ impl RerunGuard {
             request.store_time.filter(|time| *time > write_mark).unwrap_or(build_inexact_time(min_time))
         } else if self.has_changed_objects {
             write_mark
+        } else if request.action == Action::Abort && self.read_connection.is_some() && !replaces_open_mark {
+            // The driver may not have received the labelled error that has set `is_interrupted`.
+            MIN_TIME
         } else if self.is_interrupted || replaces_open_mark && self.is_rerun {
             // The rejected write of an earlier attempt is compared until another write is rejected.
             let digest = self.rejected_digest.or(self.previous_digest);

@@ -242,6 +242,9 @@ impl FrontWorker {
         if let Some(mark) = connection.refused_mark.take() {
             self.shared.ended_marks.insert_mark(*mark);
         }
+        if let Some(checkout_time) = &connection.checkout_time {
+            checkout_time.record_request(connection.last_reply_time);
+        }
         connection.request_count += 1;
         connection.last_write_time_us = None;
         self.metrics.requests.increment(1);

@@ -215,10 +215,13 @@ impl FrontWorker {
         request: &ClientRequest,
         reply: &[u8],
     ) -> Option<Timestamp> {
+        let now = self.now;
         let connection = self.find_connection(request)?;
         let mut session_request = connection.request.as_ref()?.session_request;
-        let is_mapper_transaction = request.driver.mapper.is_some() && request.role.get_transaction().is_some();
-        let liveness = is_mapper_transaction.then(|| connection.watch_liveness());
+        // An abort may use a connection without the mapper's name.
+        let may_have_open_mark =
+            request.role.get_transaction().is_some() && (request.driver.mapper.is_some() || session_request.is_abort());
+        let reply_connection = may_have_open_mark.then(|| connection.describe_reply(now));
         let (reply, unix_time_ms) = (is_success(reply).then(|| Document::new(reply)), context.get_unix_time_ms());
         if request.driver.may_hide_mongoose
             && let Some(reply) = reply.filter(|reply| has_version_key(*reply))
@@ -243,7 +246,7 @@ impl FrontWorker {
                     counts.record_statement(session_request.shape, start_time, unguarded_time);
                 }
                 match &mut attempt.rerun_guard {
-                    Some(guard) => Some(guard.record_reply(session_request, reply, liveness, unix_time_ms)),
+                    Some(guard) => Some(guard.record_reply(session_request, reply, reply_connection, unix_time_ms)),
                     None => (request.driver.may_hide_mongoose
                         && session_request.is_commit()
                         && session_request.has_transient_failure)

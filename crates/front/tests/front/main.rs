@@ -9,6 +9,7 @@ mod fuzz;
 mod hello_streams;
 mod input;
 mod isolation;
+mod open_marks;
 mod other_fronts;
 mod outcomes;
 mod outdated_requests;
