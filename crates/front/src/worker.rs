@@ -2,7 +2,7 @@
 //! those, `commands` runs it on the front, or `data` forwards it to a store under the checks of `session`.
 
 pub mod continuation;
-mod isolation;
+pub(crate) mod isolation;
 mod session_checks;
 mod shutdown;
 mod store_heartbeats;

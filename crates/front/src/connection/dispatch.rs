@@ -16,6 +16,7 @@ use crate::data::recovery_token::RecoveryToken;
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
 use crate::session::coordinator::CheckState;
+use crate::worker::isolation::UNAVAILABLE_HEARTBEAT_DELAY;
 use crate::worker::{FrontWorker, MISSING_PROOF_CAUSE};
 use bson::raw::RawDocumentBuf;
 use hearthdb_base::JobClass;
@@ -34,9 +35,6 @@ const MAX_SHORT_JOB_MESSAGE_BYTES: usize = 1 << 20;
 const MAX_LOCAL_COMMAND_BYTES: usize = 512 << 10;
 /// The same for a control command of a user who administers no other users. A schema has up to 1 MiB.
 const MAX_TENANT_CONTROL_COMMAND_BYTES: usize = 2 << 20;
-/// Drivers select fronts by the round trip of `hello`, so they avoid one that cannot serve unless they have no other. An
-/// error would make them drop their connections, and wait for a front instead of reporting the outage.
-const UNAVAILABLE_HEARTBEAT_DELAY: Duration = Duration::from_millis(300);
 
 /// The fields of a successful reply, other than `ok`.
 pub type ReplyFields = Result<RawDocumentBuf, CommandError>;

@@ -6,7 +6,7 @@
 //!
 //! - A driver retries a write by its label, and prefers another front for that.
 //! - Other requests need another code. `ShutdownInProgress` also makes the driver close its connections and repeat
-//!   `hello`, whose delay keeps it away. The retry needs a new connection, and those get 133.
+//!   `hello`, whose delay keeps it away. The retry needs a connection after that delay, and those get 133.
 //!
 //! Stores that restart reset their connections. After a reset the front holds all requests while the region may be
 //! restarting. Without one it redirects them as soon as no region is reachable, and holds only the retries.
@@ -27,13 +27,18 @@ use std::time::Duration;
 /// Longer than a router takes to find a region unreachable. An older reset has not caused the outage.
 const MAX_RESET_AGE: Duration = Duration::from_secs(3);
 
+/// Drivers select fronts by the round trip of `hello`, so they avoid one that cannot serve unless they have no other. An
+/// error would make them drop their connections, and wait for a front instead of reporting the outage.
+pub const UNAVAILABLE_HEARTBEAT_DELAY: Duration = Duration::from_millis(300);
+
 /// What the workers of one front share while any of them redirects, because a retry can arrive at any worker.
 #[derive(Default)]
 pub struct Redirection {
     worker_count: usize,
     /// The earlier periods in which `worker_count` was above 0.
     ended_count: i64,
-    /// A connection that was opened later may carry a retry.
+    /// A driver checks the front after `ShutdownInProgress`, so it opens a retry's connection at least
+    /// `UNAVAILABLE_HEARTBEAT_DELAY` after this time. An earlier connection carries only first attempts.
     start_time: Instant,
     /// The writes that were redirected instead of held. Grows only while the region may be restarting.
     redirected_writes: FxHashSet<TransactionId>,
@@ -100,8 +105,9 @@ impl IsolationMonitor {
         (redirection.worker_count == 0).then_some(redirection.ended_count)
     }
 
+    /// Is also true while another worker redirects.
     pub fn is_isolated(&self) -> bool {
-        self.state != State::Connected
+        self.state != State::Connected || self.count_ended_redirections().is_none()
     }
 
     /// Returns whether `operation` should fail at once, for its driver to retry it, instead of waiting for a restart of the
@@ -119,7 +125,7 @@ impl IsolationMonitor {
     fn should_report_shutdown(&self, request: &ClientRequest, open_time: Instant) -> bool {
         matches!(request.kind, RequestKind::Read | RequestKind::FirstStatement { .. })
             && request.arrival_time <= self.last_proof_time
-            && open_time <= self.redirection.lock().start_time
+            && open_time < self.redirection.lock().start_time + UNAVAILABLE_HEARTBEAT_DELAY
     }
 
     /// Returns the error to send instead of `failure`. `open_time` is that of the request's connection.

@@ -127,3 +127,21 @@ fn end_only_the_stream_of_nodejs_with_an_outdated_version() {
         assert_eq!(counter.ok(), expected_counter);
     }
 }
+
+#[test]
+fn redirect_a_read_unless_its_connection_may_follow_a_check_of_the_isolated_front() {
+    for (delay_ms, expected_code) in [(50, 91), (300, 133)] {
+        let (mut front, _) = start_front();
+        let (monitor, version) = connect_monitor(&mut front);
+        send_awaitable_hello(&mut front, monitor, &version.unwrap(), true);
+        front.unreachable_nodes.extend(["local", "remote", "catalog"]);
+        while !front.poll_reply(monitor).is_some_and(|reply| reply.contains_key("code")) {
+            front.advance_time(1);
+        }
+        front.advance_time(delay_ms);
+        let connection = front.connect_user("alice");
+        front.send_command(connection, build_find());
+        front.advance_time(10_000);
+        assert_failure(&front.poll_reply(connection).unwrap(), expected_code, &[]);
+    }
+}
