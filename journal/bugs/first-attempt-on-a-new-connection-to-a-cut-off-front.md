@@ -1,6 +1,6 @@
 # A read got 133 from a cut-off front, although another front served
 
-- **Found by** repeated runs of [a test of cut-off fronts](../testing/queued-transactions-at-a-redirect.md) on overloaded cores: 2 of 184.
+- **Found by** repeated runs of [a test of cut-off fronts](queued-transactions-at-a-redirect.md) on overloaded cores: 2 of 184.
 - **Symptom.** One read of a Node.js client failed with 133, without a retry.
 - **Cause.** The front took every connection from after the start of its redirection for that of a retry. The client had opened one about 50 ms
   later, before it read its first 91.
