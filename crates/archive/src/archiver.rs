@@ -149,6 +149,13 @@ impl Archiver {
         rows
     }
 
+    /// Must directly follow the `proposal` for which `prepare_copy_change` was called.
+    pub fn record_copy_change(&mut self, proposal: ProposalId) {
+        if self.bases.assign_proposal(proposal) {
+            self.spool.await_proposal(proposal);
+        }
+    }
+
     /// Returns the rows for the proposal at `time` that gives its name to the staged copy with `stream`.
     pub fn prepare_naming(
         &mut self,

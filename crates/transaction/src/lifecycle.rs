@@ -116,6 +116,9 @@ impl Database {
                 }
             }
         }));
+        if let Some(archiver) = &mut shard.state.archiver {
+            archiver.record_copy_change(shard.state.last_proposal);
+        }
         if previous.get_serving_copy() != self.record.get_serving_copy() || self.record.takes_name_after(&previous) {
             shard.state.watchers.wake_when_applied(database, shard.state.last_proposal);
             self.replace_copy(shard);

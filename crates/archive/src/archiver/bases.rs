@@ -17,7 +17,7 @@ use crate::state::{
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::archive::{LogId, StreamId};
-use hearthdb_protocol::service::LeaderContext;
+use hearthdb_protocol::service::{LeaderContext, ProposalId};
 use hearthdb_storage::{KeyspaceId, ReadMode, Snapshot};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -84,7 +84,9 @@ enum Step {
 
 #[derive(Default)]
 pub(super) struct BaseUploader {
-    pinned_bases: VecDeque<PendingBase>,
+    /// Each with the proposal that starts its stream, which is `None` until the caller has made it. If that proposal
+    /// were lost, the next leader would start the stream with another key, which could not open the uploaded image.
+    pinned_bases: VecDeque<(Option<ProposalId>, PendingBase)>,
     job: Option<(JobId, LogId, Step)>,
     should_check_queue: bool,
     has_first_bases: bool,
@@ -101,8 +103,14 @@ impl BaseUploader {
         if let Some(base) = base.filter(|_| self.pinned_bases.len() < MAX_PINNED_COUNT) {
             // No later snapshot can replace it, so its revocation would leave a gap.
             base.snapshot.raise_priority();
-            self.pinned_bases.push_back(base);
+            self.pinned_bases.push_back((None, base));
         }
+    }
+
+    /// Returns whether a base has lacked its proposal.
+    pub fn assign_proposal(&mut self, proposal: ProposalId) -> bool {
+        let unassigned = self.pinned_bases.back_mut().filter(|(proposal, _)| proposal.is_none());
+        unassigned.map(|entry| entry.0 = Some(proposal)).is_some()
     }
 
     pub fn request_queue_check(&mut self, has_new_streams: bool) {
@@ -125,11 +133,16 @@ impl BaseUploader {
 
     pub fn advance_work(&mut self, context: &mut dyn LeaderContext, spool: &Spool, is_upload_failing: bool) {
         let log = spool.get_log();
-        self.pinned_bases.retain(|base| log.is_some_and(|log| log.id == base.log) && !base.snapshot.is_revoked());
+        self.pinned_bases.retain(|(_, base)| log.is_some_and(|log| log.id == base.log) && !base.snapshot.is_revoked());
         let Some(log) = log.filter(|_| self.job.is_none() && !is_upload_failing) else { return };
         if !self.pinned_bases.is_empty() {
-            let bases = self.pinned_bases.drain(..self.pinned_bases.len().min(BATCH_IMAGE_COUNT)).collect();
-            self.start_upload(context, spool, bases);
+            let is_applied =
+                |(proposal, _): &mut (Option<_>, _)| spool.is_applied(proposal.expect("record_copy_change has run"));
+            let applied_bases = std::iter::from_fn(|| self.pinned_bases.pop_front_if(is_applied));
+            let bases = Vec::from_iter(applied_bases.take(BATCH_IMAGE_COUNT).map(|(_, base)| base));
+            if !bases.is_empty() {
+                self.start_upload(context, spool, bases);
+            }
         } else if (self.should_check_queue || (self.is_resume_pending && context.get_time() >= self.paused_until))
             && spool.is_root_applied()
         {

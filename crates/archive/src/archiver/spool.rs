@@ -156,6 +156,11 @@ impl Spool {
         })
     }
 
+    /// Treats `proposal`, the shard's latest one, like one of `propose`.
+    pub fn await_proposal(&mut self, proposal: ProposalId) {
+        self.last_proposal = proposal;
+    }
+
     /// Returns whether any proposal of `propose` was unapplied.
     pub fn handle_applied(&mut self, proposal: ProposalId) -> bool {
         std::mem::replace(&mut self.applied_proposal, proposal) < self.last_proposal

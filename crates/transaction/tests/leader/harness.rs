@@ -373,6 +373,12 @@ impl TestShard {
         self.replace_leader();
     }
 
+    /// Starts a new term in a store that can write archives.
+    pub fn set_archive_settings(&mut self, settings: hearthdb_archive::ArchiveSettings) {
+        self.resources = self.resources.clone().with_archive(Some(settings));
+        self.replace_leader();
+    }
+
     /// Makes requests name the database `id`, which is created if it is new.
     pub fn select_database(&mut self, id: u64) {
         self.database = DatabaseId(id);

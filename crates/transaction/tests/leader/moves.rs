@@ -1,6 +1,7 @@
 //! Moves between two shards.
 
 mod abandoned_copies;
+mod archives;
 mod blockers;
 mod commit_times;
 mod drains;
