@@ -76,6 +76,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("front_request_memory_bytes", "Requests that are being received, and large ones in progress."),
     ("front_requests_total", "Client requests."),
     ("front_sessions", "Transactions that are open or have ended recently."),
+    ("front_stream_memory_bytes", "Open change streams and region feeds."),
     ("front_slow_requests_total", "Requests that took at least front.slow_request_threshold_ms."),
     ("front_stream_events_total", "Change events in the batches that this front has received for its clients."),
     ("front_streams_opened_total", "Change streams that were opened or resumed."),
