@@ -24,7 +24,6 @@ def one_region() -> Iterator[Cluster]:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("One user's change streams exhaust a front's memory")
 @pytest.mark.parametrize("filter_bytes", [15_000, 100], ids=["trigger", "control"])
 def test_change_streams_of_one_user_need_bounded_front_memory(one_region: Cluster, filter_bytes: int) -> None:
     """A user with the role `read` gets less than a front's limits on requests and replies together, 1,024 MiB."""
@@ -51,7 +50,6 @@ def test_change_streams_of_one_user_need_bounded_front_memory(one_region: Cluste
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Abandoned change streams make the user's writes hang")
 @pytest.mark.parametrize("stream_count", [1000, 100], ids=["trigger", "control"])
 def test_abandoned_change_streams_block_no_writes(one_region: Cluster, stream_count: int) -> None:
     """After a client has abandoned streams with commands of 500 KB, its user can insert into another database."""
