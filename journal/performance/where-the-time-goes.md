@@ -47,6 +47,85 @@ A transaction applies 3.4 KB on the three replicas together, which are written o
 **Why the slowest 1% were slowest.** The stores' workers were 91 to 98% busy in every column, and the fronts at most half. At saturation the latency is the queue of 400 connections for those three threads.
 Evicted, a worker's flush took 350 us more than cached, and its kernel time 210 us more, to submit 12 reads. The disk answered each in 0.22 ms, and no worker waited for it.
 
+PostgreSQL 18.6 ran once on that machine, with the same data, uniform draws and `shared_buffers` of 88 MB on each node: the three stores' budgets together, because its primary leads all databases. Its backends'
+private memory was not charged. The virtual CPUs waited 77 s for the host in those 387 s, against under 3 s in the other runs. Steps took 12 s, in this order:
+
+| PostgreSQL | Saturated with 64, 160, 400, 160 connections | p99 with 64 connections, ms | Disk reads per transaction |
+| --- | --- | --- | --- |
+| With the page cache | 9,985; 8,462; 4,895; 6,358 | 8.6, 9.1 and 9.3 at 3,000, 5,000 and 6,500/s; 12.7 saturated | 0 |
+| Evicted | 6,750; 5,788 | 14.2 and 19.7 at 1,500 and 3,000/s | 2.2 and 4.8 saturated, 7.8 and 7.2 at those rates; 70 to 100 KB |
+
+It read less when saturated, so the eviction probably fell behind there, in its favour.
+
+### Each change's own gain
+
+Plain release builds, one run each, on a second machine. Each commit has only its own change to the engine.
+
+| Build | Saturated, /s | Workers, us | Misses | Evicted, /s | Disk reads, and their KB |
+| --- | --- | --- | --- | --- | --- |
+| 3436c0fc | 11,726 | 249 | 3.9 | 5,004 | 11.2, 162 |
+| [Outcome records](../transactions/outcome-records.md), db432fe0 | 15,555 | 185 | 2.4 | 6,959 | 7.5, 103 |
+| [Single-block reads](../storage/miss-cost.md), 3290ae12 | 12,194 | 239 | 3.9 | 5,176 | 11.7, 84 |
+| [Row eviction](../storage/row-eviction.md), 9ff5f9da | 20,184 | 141 | 2.3 | 6,086 | 7.2, 116 |
+| All three, 5283cf36 | 22,032 | 124 | 0.65 | 6,811 | 6.2, 46 |
+| With fewer neighbours and no pinned groups, a648ad1d | 20,811 | 132 | 0.72 | 6,644 | 6.1, 45 |
+
+At 15,000/s for 15 s, the last two had a p99 of 19.6 and 28.4 ms.
+
+### After
+
+Commit 92a443dc with [profile-guided optimization](profile-guided-optimization.md), alternating with 3436c0fc on a third machine. The steps were `max:15,15000:60,18000:15,max:12:evicted`, and only the first and last for 3436c0fc.
+The plain build then restarted on the same data, which had taken 150 s of load, so that row does not isolate the optimization.
+
+| `real` | Saturated, /s | p99 at 15,000/s, ms | p99 at 18,000/s, ms | Evicted, /s | Its disk reads, KB |
+| --- | --- | --- | --- | --- | --- |
+| 3436c0fc | 12,009; 12,689; 12,962 | | | 4,823; 4,943; 5,077 | 161; 158; 164 |
+| Optimized | 22,741; 25,783; 27,791 | 24.2; 17.3; 16.5 | 42.5; 21.7; 22.4 | 8,250; 10,139; 9,251 | 36; 33; 37 |
+| Plain | 20,068; 19,108; 21,043 | | | | |
+| Goal | 24,000 | 25 | | 12,000 | 30 |
+
+The virtual CPUs waited 7 s for the host in the first optimized run, and under 2 s in the others. This is the second:
+
+| | 15,000/s | Saturated | Evicted, saturated | The limit |
+| --- | --- | --- | --- | --- |
+| **Transactions/s** | 15,000 | 25,783 | 10,139 | 90,000 |
+| Latency at 50% and 99%, ms | 6.1, 17.3 | 14.5, 34.2 | 17.3, 328 | About 3 |
+| **Per transaction** | | | | |
+| Misses of a working set; sets loaded | 0.71; 0 | 0.75; 0 | 2.0; 0 | 0.15; 0 |
+| Blocks read and decompressed | 10.0 | 9.5 | 8.4 | 0.15 |
+| Disk reads, and their KB | 0 | 0 | 4.4, 33 | 0.15, 0.6 |
+| KB written on three replicas: segments; with the log | 10.7; 14 | 10.1; 14 | 7.1; 11 | 1.7; 5.2 |
+| **Time per transaction, us** | | | | |
+| Store workers: requests, other events, flush, sockets | 33, 23, 30, 75 | 55, 3, 19, 21 | 69, 19, 67, 45 | 23 in all |
+| Front workers, without polling | 171 | 111 | 162 | 63 |
+| Checkpoints and merges; the allocator's thread; log threads | 107; 12; 17 | 99; 12; 11 | 166; 12; 16 | 10; 0; 3 |
+| **Threads, in % of their time** | | | | |
+| 3 store workers: requests and events, flush, socket calls, polling or waiting | 28, 15, 38, 19 | 50, 16, 18, 16 | 30, 23, 15, 32 | |
+| 4 front workers: busy | 64 | 72 | 41 | |
+| Background threads, in cores: computing, kernel, run queue | 1.08, 0.53, 0.90 | 1.73, 0.83, 1.65 | 0.74, 0.94, 1.45 | |
+
+`visits`, in which users arrive and leave, ran once per build on different machines. 886717bd saturated at 13,948/s, and at 6,388/s with 67 KB of reads when evicted. The optimized build had 28,456/s, and 21,885/s with 18 KB.
+Its databases have 1 MB and a quarter of the transactions each, so it is not only `real` with arrivals.
+
+`wide` was loaded once per version, took 30 s of saturation, and restarted for each run with 12 s more. A round gave 3436c0fc 29 s of load, and the other data 120 s.
+
+| `wide`, by round | Saturated, /s | Blocks per transaction | p99 of 60 s, ms |
+| --- | --- | --- | --- |
+| 3436c0fc | 25,802; 29,788; 28,020 | 1.2; 1.4; 1.7 | Not run |
+| Optimized | 35,244; 28,748; 28,183 | 1.2; 1.9; 2.2 | 25.2 at 27,000/s; 27.6 at 24,000/s; 25.7 at 21,000/s |
+| Plain, after it | 26,184; 29,079; 25,045 | 1.8; 2.1; 2.3 | Not run |
+
+The only other comparison on equal data had 40,000 databases: 25,977 and 28,910/s for 3436c0fc, and 27,769 and 28,165/s for a plain build of 6c468989. That series also gave the manual's rows for journals.
+Its one run of `read_append` fell from 6,288 to 1,758 commits/s, while the virtual CPUs waited 9 s for the host instead of 1.4 s. That fall is unconfirmed.
+
+### What stands in the way
+
+| Missed goal | Obstacle | Measurement |
+| --- | --- | --- |
+| 24,000/s in every run | The 9 cores are full, and checkpoints take as much as the workers. | 8.6 cores are used. Background threads take 94 to 112 us, and write 10 KB for 3.3 KB applied. |
+| Evicted: 12,000/s and 30 KB | Checkpoints fall behind, and writes wait for them. | The workers are 68% busy, p99 is 19 times p50, and unwritten changes displace 24 of the 54 MB of working sets. Most blocks are [the checkpoints' lookups](../storage/small-budget-costs.md). |
+| 27,000/s on `wide` | The cost rises with the data. We did not find out why the p99 stayed above 25 ms at lower rates. | Over three rounds the stores' CPU time rose from 108 to 152 us, and the writes from 9 to 13 KB. Those of 3436c0fc rose from 8 to 10 KB under a quarter of the load. |
+
 ## The main job on `wide`
 
 `wide` at full size (100,000 databases), commit 88564083, default settings, all servers on 9 cores of an otherwise idle 32-core AMD EPYC

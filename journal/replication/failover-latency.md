@@ -106,7 +106,7 @@ All runs had 14,700/s as above, but **three different hosts,** and only the firs
 
 ## The last run
 
-Commit 0f8f5d37, on the third host, in this order on one cluster. [The manual](../../docs/operations/performance.md#failures-and-stress) has the other rows.
+Commit 0f8f5d37, on the third host, in this order on one cluster. [The manual](../../docs/operations/performance.md#failures-and-stress) has the other rows, and later runs of journals and slow clients.
 
 | Fault | During the fault | After the store's return |
 | --- | --- | --- |
