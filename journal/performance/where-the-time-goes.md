@@ -115,15 +115,49 @@ Its databases have 1 MB and a quarter of the transactions each, so it is not onl
 | Optimized | 35,244; 28,748; 28,183 | 1.2; 1.9; 2.2 | 25.2 at 27,000/s; 27.6 at 24,000/s; 25.7 at 21,000/s |
 | Plain, after it | 26,184; 29,079; 25,045 | 1.8; 2.1; 2.3 | Not run |
 
-The only other comparison on equal data had 40,000 databases: 25,977 and 28,910/s for 3436c0fc, and 27,769 and 28,165/s for a plain build of 6c468989. That series also gave the manual's rows for journals.
-Its one run of `read_append` fell from 6,288 to 1,758 commits/s, while the virtual CPUs waited 9 s for the host instead of 1.4 s. That fall is unconfirmed.
+The only other comparison on equal data had 40,000 databases: 25,977 and 28,910/s for 3436c0fc, and 27,769 and 28,165/s for a plain build of 6c468989.
+
+### After the checkpoints stopped looking up every row
+
+In the runs above, the 9 cores were full at saturation, and checkpoints took as much as the workers. Evicted, the checkpoints fell behind and writes waited for them: the workers were 68% busy, p99 was
+19 times p50, and unwritten changes displaced 24 of the 54 MB of working sets. We guessed that merges read their inputs too slowly. The cause was [the size estimate](../storage/small-budget-costs.md).
+
+Commit b5609737 fixes that. These are **plain** release builds on a fourth machine, in this order. There was no time for a third run, or for an optimized build.
+
+| `real` | Saturated, /s | p99 of 60 s at 15,000/s, ms | Evicted, /s | Its disk reads, KB |
+| --- | --- | --- | --- | --- |
+| 3436c0fc | 11,970 | | 5,284 | 159 |
+| b5609737 | 27,209 | 11.7 | 24,368 | 14 |
+| b5609737 | 30,851 | Not run | 22,497 | 15 |
+
+| Its first run | 15,000/s | Saturated | Evicted, saturated | The limit |
+| --- | --- | --- | --- | --- |
+| Latency at 50% and 99%, ms | 5.4, 11.7 | 13.8, 32.7 | 14.8, 45.7 | About 3 |
+| Misses; blocks; disk reads per transaction | 0.71; 1.5; 0 | 0.70; 1.5; 0 | 1.2; 1.8; 1.0 | 0.15 each |
+| Store workers: requests, other events, flush, sockets, us | 35, 28, 31, 81 | 57, 9, 16, 23 | 53, 9, 33, 23 | 23 in all |
+| Front workers; checkpoints and merges; log threads, us | 192; 70; 16 | 121; 59; 8 | 123; 65; 7 | 63; 10; 3 |
+| Busy time of the store workers and the front workers, % | 88, 72 | 96, 82 | 97, 75 | |
+
+**This last gain corrects the shape more than the product.** Those lookups came from its small budget, which a store of the real size does not have. They also slowed 3436c0fc, so the ratio to it overstates what such a store gains.
+`visits` is below their threshold: there the gain over 886717bd, with the optimization, was 2.0 times cached and 3.4 times evicted.
+
+### Journals and slow clients
+
+Runs of 8 s beside 14,700/s on 40,000 databases. A cell has the other databases' p99 in ms, and the journal's commits per second. The manual had 74 to 117 ms and 52 ms, from a cluster after faults and without a control.
+
+| Build | Control | `append` | `read_append` | `rmw` | `slow` |
+| --- | --- | --- | --- | --- | --- |
+| 3436c0fc | 11.5; 11.5; 12.4 | 18.1, 4,199; 19.5, 6,706; 19.6, 4,757 | 17.0, 6,288 | 11.9, 231; 13.6, 208 | 14.9; 14.8 |
+| 6c468989, on the same machine | 13.5; 13.5; 14.2 | 18.5, 3,534; 20.1, 2,869; 18.5, 5,482 | **26.2, 1,758** | 14.3, 211; 12.9, 218 | 20.5; 17.3 |
+| b5609737, on another | 11.4 | 19.1, 8,294 | 16.5, 5,353; 16.9, 6,399 | | |
+
+The fall of `read_append` did not repeat. During the second row the virtual CPUs waited 9 s for the host, against at most 1.4 s. No second exceeded 40 ms with any build, so these runs do not test [the fix of the spikes](../bugs/one-journal-stops-all-writes.md).
 
 ### What stands in the way
 
 | Missed goal | Obstacle | Measurement |
 | --- | --- | --- |
-| 24,000/s in every run | The 9 cores are full, and checkpoints take as much as the workers. | 8.6 cores are used. Background threads take 94 to 112 us, and write 10 KB for 3.3 KB applied. |
-| Evicted: 12,000/s and 30 KB | Checkpoints fall behind, and writes wait for them. | The workers are 68% busy, p99 is 19 times p50, and unwritten changes displace 24 of the 54 MB of working sets. Most blocks are [the checkpoints' lookups](../storage/small-budget-costs.md). |
+| Twice the limit on `real` | The three store workers are full again, and the fronts nearly. | 94 to 106 us per transaction, as on `wide`. Checkpoints write 10 KB for 3.3 KB applied. |
 | 27,000/s on `wide` | The cost rises with the data. We did not find out why the p99 stayed above 25 ms at lower rates. | Over three rounds the stores' CPU time rose from 108 to 152 us, and the writes from 9 to 13 KB. Those of 3436c0fc rose from 8 to 10 KB under a quarter of the load. |
 
 ## The main job on `wide`
