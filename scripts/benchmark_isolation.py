@@ -50,7 +50,7 @@ def enforce_memory_cap(directory: str, cap_mib: int, peaks_mib: dict[str, int]) 
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             status = Path(f"/proc/{node['pid']}/status").read_text() if node["state"] == "running" else ""
             if match := re.search(r"^VmHWM:\s+(\d+) kB", status, re.MULTILINE):
-                peaks_mib[node["name"]] = int(match[1]) >> 10
+                peaks_mib[node["name"]] = max(int(match[1]) >> 10, peaks_mib.get(node["name"], 0))
                 if peaks_mib[node["name"]] > cap_mib:
                     os.kill(node["pid"], signal.SIGKILL)
 

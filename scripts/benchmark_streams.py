@@ -42,6 +42,12 @@ def salt_password(password: str, salt: str, iteration_count: int) -> bytes:
     return hashlib.pbkdf2_hmac("sha256", password.encode(), base64.b64decode(salt), iteration_count)
 
 
+class CommandError(Exception):
+    def __init__(self, command_name: str, reply: RawBSONDocument) -> None:
+        super().__init__(f"{command_name} failed: {reply['errmsg']}")
+        self.code: int = reply["code"]
+
+
 class Connection:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader, self._writer = reader, writer
@@ -52,14 +58,15 @@ class Connection:
         size_bytes = HEADER.unpack(await self._reader.readexactly(HEADER.size))[0]
         reply = RawBSONDocument(await self._reader.readexactly(size_bytes - HEADER.size), RAW_OPTIONS)
         if not reply["ok"]:
-            raise SystemExit(f"{next(iter(command))} failed: {reply['errmsg']}")
+            raise CommandError(next(iter(command)), reply)
         return reply
 
 
-async def open_connection(uri: str) -> Connection:
-    """Connects to the first front of `uri`, and authenticates with SCRAM-SHA-256."""
+async def open_connection(uri: str, front_index: int = 0) -> Connection:
+    """Connects to a front of `uri`, and authenticates with SCRAM-SHA-256. `front_index` wraps around."""
     options = parse_uri(uri)
-    connection = Connection(*await asyncio.open_connection(*options["nodelist"][0], limit=1 << 22))
+    address = options["nodelist"][front_index % len(options["nodelist"])]
+    connection = Connection(*await asyncio.open_connection(*address, limit=1 << 22))
     first = f"n={options['username']},r={uuid.uuid4().hex}"
     start = {"saslStart": 1, "mechanism": "SCRAM-SHA-256", "options": {"skipEmptyExchange": True}}
     reply = await connection.run_command("admin", {**start, "payload": f"n,,{first}".encode()})
