@@ -143,7 +143,7 @@ fn derive_defaults(config: &mut NodeConfig, table: &toml::Table, membership: &Me
     let limits = ContainerLimits::read_from_kernel();
     let machine = MachineResources::read_from_kernel(&limits);
     limits.lower_defaults(config, table);
-    machine.derive_defaults(&mut config.storage, table, is_sole_store(membership));
+    machine.derive_defaults(config, table, is_sole_store(membership));
     let memory_budget_bytes = config.storage.memory_budget_bytes;
     tracing::info!(
         memory_limit_bytes = machine.memory_bytes,

@@ -1,8 +1,7 @@
-//! Derives the defaults of a store's memory budget and open files from its machine.
+//! Derives the defaults of a store's memory budget, open files and transaction memory from its machine.
 
-use super::{ContainerLimits, Membership};
+use super::{ContainerLimits, Membership, NodeConfig};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
-use hearthdb_storage::StorageSettings;
 use rustix::process::{Resource, getrlimit};
 use std::net::IpAddr;
 use toml::Table;
@@ -15,6 +14,10 @@ const DEFAULT_BUDGET_DIVISOR: usize = 4;
 const DEFAULT_OPEN_FILE_DIVISOR: usize = 4;
 /// An open file pins about 1.5 KiB of the kernel's memory. A budget of 2 GiB allows the segments of 4 TB.
 const BUDGET_BYTES_PER_OPEN_FILE: usize = 16 << 10;
+/// The store's total of snapshots exempts one large transaction, which only `max_worker_transaction_bytes` bounds.
+const TRANSACTION_BUDGET_DIVISOR: usize = 2;
+/// Suffices for the documents of one transaction beside the smallest total of snapshots.
+const MIN_TRANSACTION_BYTES: usize = 192 << 20;
 
 /// Returns the hard `RLIMIT_NOFILE`, to which a node raises its soft one.
 pub fn get_descriptor_limit() -> usize {
@@ -37,19 +40,24 @@ impl MachineResources {
         }
     }
 
-    /// Changes only the keys of `storage` that `table`, from which it was read, does not set. Only the sole store of a
+    /// Changes only the keys of `config` that `table`, from which it was read, does not set. Only the sole store of a
     /// machine gets more than the defaults of `StorageSettings`.
-    pub fn derive_defaults(&self, storage: &mut StorageSettings, table: &Table, is_sole_store: bool) {
-        let is_default = |key: &str| table.get("storage").and_then(|keys| keys.get(key)).is_none();
-        if is_default("memory_budget_bytes") {
+    pub fn derive_defaults(&self, config: &mut NodeConfig, table: &Table, is_sole_store: bool) {
+        let NodeConfig { storage, limits, .. } = config;
+        let is_default = |section: &str, key: &str| table.get(section).and_then(|keys| keys.get(key)).is_none();
+        if is_default("storage", "memory_budget_bytes") {
             let share_bytes = if is_sole_store { self.memory_bytes / DEFAULT_BUDGET_DIVISOR } else { 0 };
             storage.memory_budget_bytes =
                 storage.memory_budget_bytes.max(share_bytes).min(self.memory_bytes / MAX_BUDGET_DIVISOR);
         }
-        if is_default("max_open_files") && is_sole_store {
+        if is_default("storage", "max_open_files") && is_sole_store {
             let max_count = storage.memory_budget_bytes / BUDGET_BYTES_PER_OPEN_FILE;
             let share_count = max_count.min(self.descriptor_limit / DEFAULT_OPEN_FILE_DIVISOR);
             storage.max_open_files = storage.max_open_files.max(share_count);
+        }
+        if is_default("limits", "max_worker_transaction_bytes") {
+            let share_bytes = MIN_TRANSACTION_BYTES.max(storage.memory_budget_bytes / TRANSACTION_BUDGET_DIVISOR);
+            limits.max_worker_transaction_bytes = limits.max_worker_transaction_bytes.min(share_bytes);
         }
     }
 }
@@ -72,7 +80,6 @@ pub fn is_sole_store(Membership { node, topology, .. }: &Membership) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::config::NodeConfig;
 
     #[test]
     fn derive_only_the_keys_that_are_not_set() {
@@ -85,10 +92,27 @@ mod tests {
             (64, 1 << 20, false, "", (2, 4096)),
             (64, 1 << 20, true, explicit_keys, (1, 100)),
         ] {
-            let mut storage = toml::from_str::<NodeConfig>(text).unwrap().storage;
+            let mut config = toml::from_str::<NodeConfig>(text).unwrap();
             let machine = MachineResources { memory_bytes: memory_gib << 30, descriptor_limit };
-            machine.derive_defaults(&mut storage, &text.parse().unwrap(), is_sole_store);
+            machine.derive_defaults(&mut config, &text.parse().unwrap(), is_sole_store);
+            let storage = config.storage;
             assert_eq!((storage.memory_budget_bytes, storage.max_open_files), (expected.0 << 30, expected.1));
+        }
+    }
+
+    #[test]
+    fn lower_the_memory_of_transactions_with_the_budget() {
+        for (memory_gib, text, expected_mib) in [
+            (64, "", 1024),
+            (2, "", 512),
+            (64, "storage.memory_budget_bytes = 536870912", 256),
+            (64, "storage.memory_budget_bytes = 1048576", 192),
+            (2, "limits.max_worker_transaction_bytes = 2147483648", 2048),
+        ] {
+            let mut config = toml::from_str::<NodeConfig>(text).unwrap();
+            let machine = MachineResources { memory_bytes: memory_gib << 30, descriptor_limit: 1024 };
+            machine.derive_defaults(&mut config, &text.parse().unwrap(), true);
+            assert_eq!(config.limits.max_worker_transaction_bytes, expected_mib << 20, "{text}");
         }
     }
 

@@ -13,7 +13,7 @@ import pytest
 from pymongo.errors import CursorNotFound
 
 from harness import REGIONS, Cluster, assert_promise, require_condition, run_small_cluster
-from outcomes import capture_outcome
+from outcomes import capture_outcome, capture_status, is_rejection
 
 pytestmark = pytest.mark.own_process
 
@@ -208,15 +208,19 @@ def test_bulk_moves_keep_the_catalog_within_its_budget(three_regions: Cluster, i
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("One large transaction takes a store with a small budget beyond it")
 @limit_memory_budget
 def test_one_large_transaction_stays_within_a_small_budget(small_cluster: Cluster) -> None:
-    """A transaction with 5 million index entries fits into the budget or is refused."""
-    database = small_cluster.create_named_database()
+    """A transaction with 5 million index entries is refused, and one with 1.25 million commits, within the budget."""
+    database, document = small_cluster.create_named_database(), {"tags": list(range(50_000))}
     database.entries.create_index("tags")
-    with small_cluster.client.start_session() as session:
-        session.start_transaction()
-        for _ in range(100):
-            capture_outcome(database.entries.insert_one, {"tags": list(range(50_000))}, session=session)
-    peak_rss_mib = small_cluster.memory_cap.peak_rss_mib
-    assert_promise(peak_rss_mib <= SMALL_BUDGET_MIB * 5 // 4, f"a store exceeds its budget: {peak_rss_mib=}")
+
+    def insert_documents(document_count: int) -> None:
+        with small_cluster.client.start_session() as session, session.start_transaction():
+            for _ in range(document_count):
+                database.entries.insert_one(dict(document), session=session)
+
+    status = capture_status(insert_documents, 100)
+    check_small_budget(small_cluster)
+    assert is_rejection(status, "max_worker_trans"), status
+    insert_documents(25)
+    check_small_budget(small_cluster)
