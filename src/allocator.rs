@@ -5,9 +5,11 @@
 
 #![allow(unsafe_code)]
 
+mod huge_pages;
 mod prefault;
 
 use hearthdb_storage::{HeapMeter, MIN_PROCESS_BYTES};
+use huge_pages::HugePageLimit;
 use prefault::Prefaulter;
 use std::ffi::{CStr, c_char, c_uint};
 use std::ptr::null_mut;
@@ -32,7 +34,7 @@ static OPTIONS: &c_char = {
 /// 4096 is `MALLCTL_ARENAS_ALL`.
 const PURGE_ALL_ARENAS: &CStr = c"arena.4096.purge";
 const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// `read_allocated_bytes` takes about 0.5 ms, so it runs this rarely while the resident size hardly changes.
+/// `read_heap_usage` takes about 0.5 ms, so it runs this rarely while the resident size hardly changes.
 const MAX_CHECKS_PER_MEASUREMENT: u32 = 20;
 
 /// Gives the calling thread its own arena, so that it does not wait for a lock that a preempted job thread holds.
@@ -60,16 +62,27 @@ fn purge_free_pages() {
     assert_eq!(error_code, 0, "cannot purge the arenas");
 }
 
-/// Returns the bytes of the pages that hold allocations.
-fn read_allocated_bytes() -> usize {
-    let (mut epoch, mut active_bytes, mut size) = (1_u64, 0_usize, size_of::<usize>());
-    // SAFETY: Writing a `uint64_t` to the first control refreshes the statistics, and the second has the type `size_t`.
-    let is_read = unsafe {
-        mallctl(c"epoch".as_ptr(), null_mut(), null_mut(), (&raw mut epoch).cast(), size_of::<u64>()) == 0
-            && mallctl(c"stats.active".as_ptr(), (&raw mut active_bytes).cast(), &raw mut size, null_mut(), 0) == 0
-    };
-    assert!(is_read, "cannot read the allocator's statistics");
-    active_bytes
+struct HeapUsage {
+    /// The pages that hold allocations.
+    allocated_bytes: usize,
+    /// Those, the allocator's metadata, and the free pages that it has not purged.
+    known_bytes: usize,
+}
+
+fn read_heap_usage() -> HeapUsage {
+    let mut epoch = 1_u64;
+    // SAFETY: Writing a `uint64_t` to this control refreshes the statistics.
+    let error_code =
+        unsafe { mallctl(c"epoch".as_ptr(), null_mut(), null_mut(), (&raw mut epoch).cast(), size_of::<u64>()) };
+    assert_eq!(error_code, 0, "cannot refresh the allocator's statistics");
+    let [allocated_bytes, known_bytes] = [c"stats.active", c"stats.resident"].map(|name| {
+        let (mut value, mut size) = (0_usize, size_of::<usize>());
+        // SAFETY: Both controls have the type `size_t`.
+        let error_code = unsafe { mallctl(name.as_ptr(), (&raw mut value).cast(), &raw mut size, null_mut(), 0) };
+        assert_eq!(error_code, 0, "cannot read {name:?} of the allocator");
+        value
+    });
+    HeapUsage { allocated_bytes, known_bytes }
 }
 
 /// Starts a thread that returns free pages to the kernel without the delay whenever the process exceeds `budget_bytes`
@@ -81,6 +94,7 @@ fn read_allocated_bytes() -> usize {
 pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
     let (mut measured_resident_bytes, mut skipped_check_count) = (0, 0);
     let mut prefaulter = Prefaulter::new(budget_bytes);
+    let mut huge_page_limit = HugePageLimit::new(budget_bytes);
     let budget_bytes = budget_bytes.max(MIN_PROCESS_BYTES);
     start_memory_thread(budget_bytes, move || {
         prefaulter.refill_reserves();
@@ -89,7 +103,10 @@ pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
         if resident_bytes.abs_diff(measured_resident_bytes) > budget_bytes / 64
             || skipped_check_count >= MAX_CHECKS_PER_MEASUREMENT
         {
-            meter.set_allocated_bytes(read_allocated_bytes());
+            let HeapUsage { allocated_bytes, known_bytes } = read_heap_usage();
+            huge_page_limit.record_unknown_bytes(resident_bytes.saturating_sub(known_bytes));
+            meter.set_allocated_bytes(allocated_bytes);
+            metrics::gauge!("hearthdb_process_allocated_bytes").set(allocated_bytes as f64);
             (measured_resident_bytes, skipped_check_count) = (resident_bytes, 0);
         }
         Some(resident_bytes)

@@ -116,6 +116,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("peer_relayed_writes_total", "Writes that were saved by sending through another worker of the receiving node."),
     ("peer_sent_bytes_total", "Bytes sent to other nodes."),
     ("peer_writes_total", "Writes to connections to other nodes."),
+    ("process_allocated_bytes", "The resident memory of a store or catalog node that holds allocations."),
     ("process_cpu_microseconds_total", "The CPU time of the process."),
     ("process_resident_bytes", "The resident memory of the process."),
     (

@@ -13,7 +13,7 @@ use crate::state::write_set::{WriteSet, to_bounds};
 use crate::task::{Blocked, Progress, read_or_prefetch};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::limits::FULL_DISK_MESSAGE;
-use hearthdb_protocol::service::WritePressure;
+use hearthdb_protocol::service::{BulkBudget, WritePressure};
 use hearthdb_query::{Maintenance, STATISTICS_KEYS, compute_size_change};
 
 /// What is known about the size of the newest state.
@@ -49,6 +49,11 @@ fn sum_size_changes(writes: &WriteSet) -> Option<i64> {
 
 pub(super) fn is_disk_full(shard: &Shard<'_>) -> bool {
     shard.context.get_write_pressure() == WritePressure::DiskFull
+}
+
+/// Returns whether the rest of some replica's disk is kept for the clients' writes.
+pub(super) fn is_within_disk_margin(shard: &Shard<'_>) -> bool {
+    shard.context.get_bulk_budget() == BulkBudget::NoDiskSpace
 }
 
 pub(super) fn adds_data_to_full_disk(shard: &Shard<'_>, writes: &WriteSet) -> bool {

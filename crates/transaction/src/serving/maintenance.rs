@@ -3,7 +3,7 @@
 //! A request may be lost, at a move or a leader transfer: the database's next statement, or the next sweep, repeats it.
 
 use super::ServingCopy;
-use super::capacity::{DatabaseSize, is_log_reserved};
+use super::capacity::{DatabaseSize, is_log_reserved, is_within_disk_margin};
 use super::statement::build_program;
 use crate::execution::{Program, ProgramKind};
 use crate::shard::Shard;
@@ -17,6 +17,8 @@ use std::time::Duration;
 
 /// Every database of a store may be waiting at once.
 const LOG_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Deletions need space in the log and in a run before a merge frees more. At this rate, checkpoints and merges keep up.
+const MARGIN_BYTES_PER_SECOND: f64 = 8e6;
 
 impl ServingCopy {
     pub fn request_maintenance(&mut self, output: &StatementOutput) {
@@ -75,6 +77,10 @@ impl ServingCopy {
         self.wait_until_writable(shard, progress)?;
         if progress.finished.is_none() {
             self.wait_for_log_space(shard, progress)?;
+            if shard.now < self.executor.next_maintenance_time && is_within_disk_margin(shard) {
+                self.release_write_priority(shard, progress.id);
+                return Err(Blocked::WaitUntil(self.executor.next_maintenance_time));
+            }
         }
         let view = self.get_newest_view(shard);
         let program = Program {
@@ -92,6 +98,8 @@ impl ServingCopy {
             self.request_erasure(reply_cutoff);
         }
         self.schema.redact_failure(&mut writes);
+        self.executor.next_maintenance_time =
+            shard.now + Duration::from_secs_f64(writes.get_size_bytes() as f64 / MARGIN_BYTES_PER_SECOND);
         let (MaintenanceReport { time_ms, expiry_forecast, size_bytes, index_corruption }, has_writes) =
             (*report, !writes.is_empty());
         if let Some(reason) = index_corruption {

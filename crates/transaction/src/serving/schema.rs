@@ -12,7 +12,7 @@ pub(crate) use reports::SchemaReporter;
 pub(super) use reports::report_index_corruption;
 
 use super::ServingCopy;
-use super::capacity::{adds_data_to_full_disk, is_disk_full};
+use super::capacity::{adds_data_to_full_disk, is_disk_full, is_within_disk_margin};
 use super::statement::build_program;
 use crate::execution::{Program, ProgramKind, build_error_output};
 use crate::shard::Shard;
@@ -34,6 +34,13 @@ const SCHEMA_STATE_KEY: &[u8] = &[0, 0];
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A database in use tries a failed version again this often, because its data may have been corrected.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// The same for a build that has reached the disk's margin, which each attempt may fill the disk up to.
+const MARGIN_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+/// A build may write this much into the margin. Requests wait for such a build, so it must succeed once writes do.
+const MAX_MARGIN_BUILD_BYTES: usize = 8 << 20;
+/// A larger one fails after waiting this long for checkpoints and merges to free space.
+const MARGIN_TIMEOUT: Duration = Duration::from_secs(10);
+const MARGIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A failure is reported again this often while the database is in use. The catalog ignores the reports of a staged
 /// database, and discards all reports if it loses commits.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
@@ -41,6 +48,9 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 const MISSING_VALIDATORS_PREFIX: &str = "its validators cannot be stored: ";
 /// Starts the stored message of a failure that lasts only while the disk is full.
 const FULL_DISK_PREFIX: &str = "its indexes need disk space: ";
+/// The failure of a larger build. Like a violated index, it neither delays nor refuses the database's writes.
+const MARGIN_MESSAGE: &str = "its indexes do not fit: a replica's disk has reached the margin above \
+                              storage.min_free_disk_bytes that is kept for the clients' writes";
 /// The message of `DuplicateKey` names only the collection and the index between these two.
 const DUPLICATE_KEY_PREFIX: &str = "E11000 duplicate key error";
 const DUPLICATE_VALUES_MARKER: &str = " dup key:";
@@ -49,7 +59,8 @@ const REDACTED_MESSAGE: &str = "an erasure has removed the reason, and the next 
 /// Keeps of the `message` of a failure only what is known to quote no document. Returns whether it has changed.
 fn redact_message(message: &mut String) -> bool {
     let redacted = match message.split(DUPLICATE_VALUES_MARKER).next() {
-        // Neither step reads a document.
+        // None of these steps reads a document.
+        _ if message == MARGIN_MESSAGE => message,
         _ if message.starts_with(MISSING_VALIDATORS_PREFIX) || message.starts_with(FULL_DISK_PREFIX) => message,
         Some(index) if index.starts_with(DUPLICATE_KEY_PREFIX) => index,
         _ => REDACTED_MESSAGE,
@@ -105,6 +116,10 @@ impl SchemaState {
         self.failure.as_ref().is_some_and(|(_, cause)| cause.starts_with(FULL_DISK_PREFIX))
     }
 
+    fn has_margin_failure(&self, version: u64) -> bool {
+        self.failure.as_ref().is_some_and(|(failed, cause)| *failed == version && cause == MARGIN_MESSAGE)
+    }
+
     fn get_failed_version(&self) -> u64 {
         self.failure.as_ref().map_or(0, |(version, _)| *version)
     }
@@ -135,6 +150,8 @@ pub(super) struct SchemaAdoption {
     state: Option<SchemaState>,
     stage: Stage,
     started_at: Option<Instant>,
+    /// What the finished steps of the running attempt have added.
+    built_bytes: usize,
     /// Set while the validators of a version that has failed are being adopted.
     failure: Option<Failure>,
     reported_at: Option<Instant>,
@@ -193,6 +210,12 @@ impl SchemaAdoption {
     /// Returns the adopted version, or else the first that has failed. Returns 0 also until `load_schema_state` has run.
     pub fn get_ttl_base_version(&self) -> u64 {
         self.state.as_ref().map_or(0, SchemaState::get_ttl_base_version)
+    }
+
+    fn is_retry_due(&self, version: u64, now: Instant) -> bool {
+        let has_margin_failure = self.state.as_ref().is_some_and(|state| state.has_margin_failure(version));
+        let interval = if has_margin_failure { MARGIN_RETRY_INTERVAL } else { RETRY_INTERVAL };
+        self.started_at.is_none_or(|started_at| now - started_at >= interval)
     }
 
     /// Returns whether no known version may keep documents longer than the stored definitions do.
@@ -256,7 +279,7 @@ impl ServingCopy {
         self.confirm_schema_ttls(time_ms);
         // The task loads the stored state, and does nothing else if that has this version.
         let has_failed = self.schema.state.as_ref().is_some_and(|state| schema.version <= state.get_failed_version());
-        let is_retry_due = !has_failed || self.schema.started_at.is_none_or(|time| shard.now - time >= RETRY_INTERVAL);
+        let is_retry_due = !has_failed || self.schema.is_retry_due(schema.version, shard.now);
         if !self.schema.has_current_ttls() && matches!(self.schema.stage, Stage::Idle) && is_retry_due {
             self.schema.stage = Stage::Requested { version: schema.version, collections: schema.collections };
             self.schema.started_at = Some(shard.now);
@@ -288,6 +311,7 @@ impl ServingCopy {
         let elapsed = self.schema.started_at.map_or(Duration::MAX, |started_at| shard.now - started_at);
         // Writes resume with the space, so they must wait for the indexes as at the first attempt.
         let has_failed = hint.version <= failed_version && (!was_out_of_space || is_disk_full(shard));
+        let is_retry_due = self.schema.is_retry_due(hint.version, shard.now);
         let should_wait = !has_failed || lacks_validators;
         // The first attempt is always awaited, so that a new database never serves without its schema.
         let is_first_attempt = version == 0 && (failed_version == 0 || was_out_of_space);
@@ -296,7 +320,7 @@ impl ServingCopy {
         match (&self.schema.stage, &hint.collections) {
             (Stage::Proposed(_), _) => Err(Blocked::Wait),
             _ if hint.version <= version => Ok(false),
-            (Stage::Idle, _) if hint.version < failed_version || (has_failed && elapsed < RETRY_INTERVAL) => Ok(false),
+            (Stage::Idle, _) if hint.version < failed_version || (has_failed && !is_retry_due) => Ok(false),
             (Stage::Idle, None) => Ok(true),
             (Stage::Idle, Some(collections)) => {
                 self.schema.stage = Stage::Requested { version: hint.version, collections: collections.clone() };
@@ -339,7 +363,21 @@ impl ServingCopy {
         let probe = failed_reply.map(|reply| Bytes::from(hearthdb_query::build_schema_probe(collections, reply)));
         let input = probe.as_ref().unwrap_or(collections);
         let program = Program { schema, ..build_program(shard, &self.executor, ProgramKind::ApplySchema, input, 1) };
-        let (mut output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
+        // A large build stops where a move does, so that one that never fits refuses no other database's writes.
+        let has_failed_at_margin = previous.has_margin_failure(version) && self.schema.built_bytes == 0;
+        let has_reached_margin = (has_failed_at_margin || self.schema.built_bytes >= MAX_MARGIN_BUILD_BYTES)
+            && self.schema.failure.is_none()
+            && progress.finished.is_none()
+            && is_within_disk_margin(shard);
+        let (mut output, mut writes) = if has_reached_margin {
+            self.release_write_priority(shard, progress.id);
+            if !has_failed_at_margin && shard.now < progress.timer.received_at + MARGIN_TIMEOUT {
+                return Err(Blocked::WaitUntil(shard.now + MARGIN_POLL_INTERVAL));
+            }
+            (build_error_output(&CommandError::new(ErrorCode::OutOfDiskSpace, MARGIN_MESSAGE)), WriteSet::default())
+        } else {
+            self.run_on_newest_state(shard, view, &program, progress)?
+        };
         if !output.keeps_writes {
             writes = WriteSet::default();
         }
@@ -355,6 +393,8 @@ impl ServingCopy {
         if !output.failed && probe.is_none() && version > self.schema.ttl_version {
             (self.schema.ttl_version, self.should_resume) = (version, true);
         }
+        self.schema.built_bytes =
+            if output.is_unfinished { self.schema.built_bytes + writes.get_data_bytes() } else { 0 };
         let next_collections = if output.is_unfinished {
             Some(collections.clone())
         } else if output.failed && self.schema.failure.is_none() {
@@ -384,6 +424,10 @@ impl ServingCopy {
                 (SchemaState { version: previous.version, failure, first_failed_version }, Some((version, reason)))
             }
         };
+        if state.has_margin_failure(version) {
+            // The attempt may have taken longer than the interval.
+            self.schema.started_at = Some(shard.now);
+        }
         let is_report_due = self.schema.reported_at.is_none_or(|time| shard.now - time >= REPORT_INTERVAL);
         if (state.failure.is_some() || previous.failure.is_some()) && (state != previous || is_report_due) {
             // The first attempt may be that of a staged database, so the next one is reported too.

@@ -11,6 +11,7 @@ use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, Reservation};
 use crate::work_meter::WorkMeter;
 use bytes::Bytes;
+use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode, copy_or_share};
 use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::ProposalId;
@@ -25,6 +26,8 @@ const PARSING_NS_PER_BYTE: u64 = 4;
 pub(super) struct Executor {
     pub settings: DatabaseSettings,
     pub requested_maintenance: Option<Maintenance>,
+    /// While a disk is within its margin, the next step of maintenance waits until then.
+    pub next_maintenance_time: Instant,
     /// Fails every statement that may store a document, while the database lacks the validators of its schema.
     pub validator_error: Option<CommandError>,
     /// The last proposal that has changed the definitions since the copy became active, or else the default.
@@ -92,6 +95,7 @@ impl Executor {
         Self {
             settings,
             requested_maintenance: None,
+            next_maintenance_time: Instant::default(),
             validator_error: None,
             definitions_version: ProposalId::default(),
             known_definitions: KnownDefinitions::default(),

@@ -5,7 +5,7 @@ use crate::session::*;
 use bson::doc;
 use hearthdb_protocol::data::{DataOperation, SchemaHint};
 use hearthdb_protocol::limits::Limits;
-use hearthdb_protocol::service::WritePressure;
+use hearthdb_protocol::service::{BulkBudget, WritePressure};
 use std::time::Duration;
 
 fn create_long_titles(document_count: i32) -> TestShard {
@@ -54,6 +54,31 @@ fn build_the_index_of_a_schema_only_once_the_disk_has_space() {
         shard.context.pressure = WritePressure::None;
         assert_eq!(count_indexes(shard), 2);
     }
+}
+
+#[test]
+fn stop_only_a_large_index_build_at_the_margin_of_the_disk() {
+    let shard = &mut create_long_titles(5000);
+    shard.context.bulk_budget = BulkBudget::NoDiskSpace;
+    assert_eq!(count_indexes(shard), 2);
+
+    let shard = &mut create_long_titles(15_000);
+    shard.context.bulk_budget = BulkBudget::NoDiskSpace;
+    assert_eq!(count_indexes(shard), 1);
+    shard.advance_time(Duration::from_secs(15));
+    let applied_bytes = shard.context.applied_bytes;
+    for _ in 0..3 {
+        shard.advance_time(Duration::from_secs(61));
+        assert_eq!(count_indexes(shard), 1);
+    }
+    assert!(shard.context.applied_bytes - applied_bytes < 1000);
+    let write = Session::new(2).build_write(&build_insert([doc! {}]), SchemaHint { version: 1, ..Default::default() });
+    assert_eq!(get_error_code(&shard.run_operation(write)), None);
+
+    shard.context.bulk_budget = BulkBudget::Available;
+    shard.advance_time(Duration::from_secs(61));
+    count_indexes(shard);
+    assert_eq!(count_indexes(shard), 2);
 }
 
 #[test]
