@@ -17,9 +17,10 @@ from promises.extended_faults import REBALANCING_SETTINGS, ExtendedInjector
 from promises.faults import FaultInjector
 from promises.history import Fault, Plan, append_record, get_record_path, read_history
 from promises.loss_faults import LossInjector
+from promises.node_usage import record_node_usage
 from promises.recorder import Recording
 from promises.removal_faults import REMOVED_REGION, RemovalInjector
-from promises.stalls import StallIndex, describe_slowdown
+from promises.stalls import StallIndex, describe_slowdown, list_external_stalls
 from promises.undrop_clients import record_marker_files
 from promises.upgrade_faults import UpgradeInjector
 from promises.workload import ClientOptions, record_clients
@@ -140,6 +141,7 @@ def record_local_cluster(directory: Path, arguments: argparse.Namespace) -> None
             append_record(directory, plan)
             uris = {REGIONS[-1]: uris[REGIONS[-1]]}
         with (
+            record_node_usage(cluster, directory),
             contextlib.nullcontext() if arguments.lossy else record_clients(directory, uris, client_options),
             run_load(directory, uris, get_load_options(arguments)),
         ):
@@ -174,10 +176,14 @@ def check_record(directory: Path) -> bool:
     start_s = history.plan.start_s
     last_requests = [*(each.requests[-1] for each in history.operations), *(step.request for step in history.steps)]
     end_s = max((request.end_s for request in last_requests), default=start_s)
-    stalled_s = end_s - start_s - StallIndex(history.stalls).compute_running_time(start_s, end_s)
+    stalled_s, excluded_s = (
+        end_s - start_s - StallIndex(stalls).compute_running_time(start_s, end_s)
+        for stalls in (history.stalls, list_external_stalls(history))
+    )
     print(
         f"seed {history.plan.seed}: {len(history.operations)} operations, {len(history.steps)} control steps and "
-        f"{len(history.faults)} faults in {end_s - start_s:.0f} s, of which the machine stalled for {stalled_s:.0f} s"
+        f"{len(history.faults)} faults in {end_s - start_s:.0f} s, of which the machine stalled for {stalled_s:.0f} s "
+        f"({stalled_s - excluded_s:.0f} s because of the nodes)"
     )
     print(describe_slowdown(history.slowdowns), *describe_load(history), verdicts.format_report(start_s), sep="\n")
     return verdicts.has_passed()

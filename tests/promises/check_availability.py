@@ -1,9 +1,9 @@
-"""Checks who must answer, and who must refuse, during each fault. Latencies exclude the machine's measured stalls."""
+"""Checks who must answer, and who must refuse, during each fault. Latencies exclude stalls that no node has caused."""
 
 from promises.check_homes import list_answers
 from promises.data_clients import MAX_CLIENT_COUNT, READ_PROBE_TIMEOUT_MS
-from promises.history import OK, Fault, History, Operation, group_by
-from promises.stalls import StallIndex
+from promises.history import NO_REPLY, NOT_SENT, OK, Fault, History, Operation, Request, group_by
+from promises.stalls import StallIndex, list_external_stalls
 from promises.verdicts import Promise, Verdicts
 
 WRITE_PAUSE_LIMIT_S = 3
@@ -14,14 +14,15 @@ PAUSE_LIMIT_S = 1
 REFUSAL_LIMIT_S = 0.75 * READ_PROBE_TIMEOUT_MS / 1000
 FAILOVER_LIMIT_S = 4
 OVERLOADED = 462
+STOPPED_FRONT_CODES = (NO_REPLY, NOT_SENT, 91)
 
 
 class AvailabilityChecker:
     def __init__(self, history: History, verdicts: Verdicts) -> None:
         self._history = history
         self._verdicts = verdicts
-        self._compute_running_time = StallIndex(history.stalls).compute_running_time
-        self._outages = [fault for fault in history.faults if fault.scope not in ("minority", "catalog")]
+        self._compute_running_time = StallIndex(list_external_stalls(history)).compute_running_time
+        self._outages = [fault for fault in history.faults if fault.scope not in ("minority", "catalog", "restart")]
         plan = history.plan
         self._fixed_homes = {name: home for name, home in plan.homes.items() if name not in plan.moving_databases}
 
@@ -55,7 +56,8 @@ class AvailabilityChecker:
             for request in (request for operation in operations for request in operation.requests):
                 start_s, end_s = request.start_s if start_s is None else start_s, request.end_s
                 is_moving = any(move.start_s < end_s and start_s < move.end_s for move in move_requests)
-                if is_moving and not any(fault.start_s < end_s and start_s < fault.end_s for fault in self._outages):
+                has_outage = any(fault.start_s < end_s and start_s < fault.end_s for fault in self._outages)
+                if is_moving and not has_outage and not self._has_front_restart(region, request.front, start_s, end_s):
                     pause_s = self._compute_running_time(start_s, end_s)
                     evidence = (database, "from", region, "paused for", pause_s, "s until", request)
                     self._verdicts.add_case(Promise.WRITE_PAUSE, pause_s <= WRITE_PAUSE_LIMIT_S, end_s, *evidence)
@@ -77,8 +79,24 @@ class AvailabilityChecker:
                 if request.code not in (OK, OVERLOADED, 43, operation.second_database_code)
                 and "TransientTransactionError" not in request.labels
                 and request.command != "abortTransaction"
+                and not self._is_caused_by_front_restart(operation, request)
             ]
             self._verdicts.add_case(Promise.TRANSPARENT, not errors, end_s, operation.database, operation.id, errors)
+
+    def _is_caused_by_front_restart(self, operation: Operation, request: Request) -> bool:
+        """A failed `connect` names no front. Only a probe, which has a single one, may fail so."""
+        if request.code not in STOPPED_FRONT_CODES or not (request.front or operation.kind == "write_probe"):
+            return False
+        return self._has_front_restart(operation.region, request.front, request.start_s, request.end_s)
+
+    def _has_front_restart(self, region: str, front: str, start_s: float, end_s: float) -> bool:
+        """Includes the time to reconnect. An empty `front` matches each front of `region`."""
+        return any(
+            restart_start_s < end_s and not self._has_reconnected(restart_end_s, start_s)
+            for fault in self._history.faults
+            for address, (restart_start_s, restart_end_s) in fault.front_restarts.items()
+            if fault.region == region and front in ("", address)
+        )
 
     def _has_reconnected(self, outage_end_s: float | None, time_s: float) -> bool:
         if outage_end_s is None:

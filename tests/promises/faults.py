@@ -28,6 +28,7 @@ MAX_NODE_COUNT = 50
 # Exceeds the 10 s limits for revocations and for the detection of a cut-off region.
 LONG_FAULT_S = 14
 MAX_HOLD_FACTOR = 5
+DRIVER_HEARTBEAT_INTERVAL_S = 10
 MAX_OVERLAPPING_FAULTS = 3
 DISK_DAMAGES = ("empty", "old", "flipped")
 Disruption = Callable[[Sequence[str]], contextlib.AbstractContextManager[None]]
@@ -74,7 +75,7 @@ class FaultInjector:
             "overlapping": ("cluster", self._overlap_faults),
             "interrupted_replacement": ("quorum", partial(self._replace_store, is_interrupted=True)),
             "replace_all_stores": ("cluster", self._replace_all_stores),
-            "rolling_restart": ("front", self._restart_gracefully),
+            "rolling_restart": ("restart", self._restart_gracefully),
             "replace_store": ("minority", self._replace_store),
         }
         self._disruptions: dict[str, Disruption] = {
@@ -300,8 +301,12 @@ class FaultInjector:
 
     def _restart_gracefully(self) -> None:
         for name in self._list_nodes(region=self._region):
-            self._cluster.restart_node(name)
+            node, start_s = self._cluster.get_node(name), time.monotonic()
+            self._cluster.restart_node(name, self._binaries.get(name))
             self._wait_for_recovery()
+            if node.role == "front":
+                self._fault.front_restarts[node.address] = start_s, time.monotonic()
+                time.sleep(DRIVER_HEARTBEAT_INTERVAL_S)
 
     def _replace_store(self, name: str | None = None, is_interrupted: bool = False) -> None:
         if len(self._cluster.list_nodes()) == MAX_NODE_COUNT:

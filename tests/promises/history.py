@@ -121,7 +121,8 @@ class Step:
     values: dict[str, Any] = field(default_factory=dict)
 
 
-FaultScope = Literal["minority", "front", "quorum", "cut_off", "catalog", "cluster", "external"]
+FaultScope = Literal["minority", "restart", "front", "quorum", "cut_off", "catalog", "cluster", "external"]
+Resource = Literal["cpu", "disk"]
 
 
 @dataclass
@@ -129,6 +130,7 @@ class Fault:
     """A fault that began at `start_s`, fully held from `active_s` to `repair_s`, and was overcome at `end_s`.
 
     `region` is the only region whose stores and fronts it touched. `error` says why the cluster did not recover.
+    `front_restarts` has the start and end time of each graceful restart of a front, by its address.
     """
 
     name: str
@@ -140,6 +142,7 @@ class Fault:
     end_s: float
     nodes: list[str] = field(default_factory=list)
     error: str = ""
+    front_restarts: dict[str, tuple[float, float]] = field(default_factory=dict)
 
 
 @dataclass
@@ -148,6 +151,16 @@ class Stall:
 
     start_s: float
     end_s: float
+    resource: Resource = "cpu"
+
+
+@dataclass
+class NodeUsage:
+    """The nodes' share of each resource in an interval: of the available CPU time, and of the bytes written to disk."""
+
+    start_s: float
+    end_s: float
+    shares: dict[Resource, float]
 
 
 @dataclass
@@ -208,6 +221,7 @@ class History:
     stalls: list[Stall] = field(default_factory=list)
     slowdowns: list[Slowdown] = field(default_factory=list)
     bench_commands: list[BenchCommand] = field(default_factory=list)
+    node_usages: list[NodeUsage] = field(default_factory=list)
 
     def group_steps(self, workload: str) -> dict[str, list[Step]]:
         """Returns the steps of `workload` by subject, in the order of their start."""
@@ -237,7 +251,7 @@ def get_record_path(directory: Path, record_type: type) -> Path:
 
 
 def append_record(
-    directory: Path, record: Plan | Operation | FinalState | Step | Fault | Stall | Slowdown | BenchCommand
+    directory: Path, record: Plan | Operation | FinalState | Step | Fault | Stall | NodeUsage | Slowdown | BenchCommand
 ) -> None:
     """Appends one line with a single `write`, so that threads and processes can share the file."""
     descriptor = os.open(get_record_path(directory, type(record)), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
@@ -273,4 +287,5 @@ def read_history(directory: Path) -> History:
         list(read_records(directory, Stall)),
         list(read_records(directory, Slowdown)),
         list(read_records(directory, BenchCommand)),
+        list(read_records(directory, NodeUsage)),
     )

@@ -7,21 +7,22 @@ import tempfile
 import time
 from collections.abc import Iterable, Iterator, Sequence
 
-from promises.history import Slowdown, Stall, append_record
+from promises.history import History, Resource, Slowdown, Stall, append_record
 from promises.recorder import Recording
 
 SAMPLE_INTERVAL_S = 0.02
 MIN_STALL_S = 0.03
+MAX_NODE_SHARE = 0.5
 
 
-def sample_stalls(recording: Recording) -> Iterator[bool]:
+def sample_stalls(recording: Recording, resource: Resource) -> Iterator[bool]:
     """Wakes up periodically, records each late wake-up, and yields whether it was late."""
     due_s = time.monotonic()
     while not recording.stop_event.is_set():
         now_s = time.monotonic()
         is_late = now_s - due_s > MIN_STALL_S
         if is_late:
-            append_record(recording.directory, Stall(due_s, now_s))
+            append_record(recording.directory, Stall(due_s, now_s, resource))
         yield is_late
         due_s = now_s + SAMPLE_INTERVAL_S
         time.sleep(SAMPLE_INTERVAL_S)
@@ -30,7 +31,7 @@ def sample_stalls(recording: Recording) -> Iterator[bool]:
 def record_scheduler_stalls(recording: Recording) -> None:
     """Also slows this process's clients during stalls, which would otherwise saturate a small machine throughout."""
     next_record_s = 0.0
-    for is_late in sample_stalls(recording):
+    for is_late in sample_stalls(recording, "cpu"):
         factor = recording.think_time_factor * (1.3 if is_late else 0.996)
         recording.think_time_factor = min(max(factor, 1), recording.plan.max_slowdown)
         if (now_s := time.monotonic()) >= next_record_s:
@@ -40,9 +41,21 @@ def record_scheduler_stalls(recording: Recording) -> None:
 
 def record_disk_stalls(recording: Recording) -> None:
     with tempfile.TemporaryFile(dir=recording.directory) as file:
-        for _ in sample_stalls(recording):
+        for _ in sample_stalls(recording, "disk"):
             os.pwrite(file.fileno(), b"x", 0)
             os.fdatasync(file.fileno())
+
+
+def list_external_stalls(history: History) -> list[Stall]:
+    """Omits each stall during which the nodes had over `MAX_NODE_SHARE` of its resource, and so caused it."""
+    usages = history.node_usages
+
+    def is_caused_by_nodes(stall: Stall) -> bool:
+        first_index = bisect.bisect(usages, stall.start_s, key=lambda usage: usage.end_s)
+        end_index = bisect.bisect(usages, stall.end_s, key=lambda usage: usage.start_s)
+        return any(usage.shares[stall.resource] > MAX_NODE_SHARE for usage in usages[first_index:end_index])
+
+    return [stall for stall in history.stalls if not is_caused_by_nodes(stall)]
 
 
 def describe_slowdown(slowdowns: Sequence[Slowdown]) -> str:

@@ -7,11 +7,13 @@ import pytest
 from promises.checker import check_history
 from promises.history import (
     NO_REPLY,
+    NOT_SENT,
     OK,
     Fault,
     FaultScope,
     FinalState,
     History,
+    NodeUsage,
     Operation,
     Plan,
     Request,
@@ -23,7 +25,7 @@ from promises.stalls import StallIndex
 from promises.verdicts import EXTENDED_PROMISES, LOSS_PROMISES, Promise
 
 INSERT_ROW = Statement("insert_row")
-Record = Operation | FinalState | Step | Fault | Stall
+Record = Operation | FinalState | Step | Fault | Stall | NodeUsage
 
 
 def find_violations(*records: Record, is_moving: bool = False, allows_errors: bool = True) -> set[str]:
@@ -35,6 +37,7 @@ def find_violations(*records: Record, is_moving: bool = False, allows_errors: bo
         [record for record in records if isinstance(record, Step)],
         [record for record in records if isinstance(record, Fault)],
         [record for record in records if isinstance(record, Stall)],
+        node_usages=[record for record in records if isinstance(record, NodeUsage)],
     )
     names = {promise.name for promise in check_history(history).violations}
     return names - {"TRANSPARENT"} if allows_errors else names
@@ -233,6 +236,10 @@ def test_subtract_only_measured_stalls_from_write_pause() -> None:
     )
     assert find_violations(*records, build_fault("minority"), Stall(0, 2.4), is_moving=True) == {"WRITE_PAUSE"}
     assert find_violations(*records, Stall(0, 2.6), is_moving=True) == set()
+    usage = NodeUsage(2, 2.5, {"cpu": 0.8, "disk": 0.1})
+    assert find_violations(*records, Stall(0, 2.6, "cpu"), usage, is_moving=True) == {"WRITE_PAUSE"}
+    assert find_violations(*records, Stall(0, 2.6, "disk"), usage, is_moving=True) == set()
+    assert find_violations(*records, build_fault("restart"), is_moving=True) == {"WRITE_PAUSE"}
     assert find_violations(*records, build_fault("quorum"), is_moving=True) == set()
 
 
@@ -244,6 +251,24 @@ def test_overload_refusal_does_not_end_write_pause() -> None:
         build_state(x=[1_001]),
     )
     assert find_violations(*records, is_moving=True) == {"WRITE_PAUSE"}
+
+
+@pytest.mark.parametrize(
+    ("code", "front", "start_s", "is_accepted"),
+    [
+        (91, "a:1", 5, True),
+        (NO_REPLY, "a:1", 9, True),
+        (91, "a:1", 2, False),
+        (91, "a:1", 11, False),
+        (91, "b:1", 5, False),
+        (133, "a:1", 5, False),
+        (NOT_SENT, "", 5, False),
+    ],
+)
+def test_accept_only_the_errors_of_a_restarting_front(code: int, front: str, start_s: float, is_accepted: bool) -> None:
+    restart = Fault("rolling_restart", "restart", "east", 0, 0, 0, 20, front_restarts={"a:1": (4, 6)})
+    read = build_command(1, build_read(), Request("find", start_s, start_s + 0.1, code, front=front))
+    assert find_violations(restart, read, allows_errors=False) == (set() if is_accepted else {"TRANSPARENT"})
 
 
 def test_count_overlapping_stalls_once() -> None:

@@ -12,8 +12,8 @@ class UpgradeInjector(FaultInjector):
 
     def __init__(self, cluster: Cluster, directory: Path, seed: int, next_binary: Path) -> None:
         super().__init__(cluster, directory, seed)
-        self.scenarios["upgrade"] = ("front", partial(self._replace_binaries, next_binary))
-        self.scenarios["rollback"] = ("front", partial(self._replace_binaries, BINARY_PATH))
+        self.scenarios["upgrade"] = ("restart", partial(self._replace_binaries, next_binary))
+        self.scenarios["rollback"] = ("restart", partial(self._replace_binaries, BINARY_PATH))
         self.scenarios["finalize"] = ("minority", self._finalize_upgrade)
 
     def run_upgrade(self, is_extended: bool) -> None:
@@ -32,10 +32,8 @@ class UpgradeInjector(FaultInjector):
                 return
 
     def _replace_binaries(self, binary: Path) -> None:
-        for name in self._list_nodes(region=self._region):
-            self._binaries[name] = binary
-            self._cluster.restart_node(name, binary)
-            self._wait_for_recovery()
+        self._binaries.update(dict.fromkeys(self._list_nodes(region=self._region), binary))
+        self._restart_gracefully()
 
     def _finalize_upgrade(self) -> None:
         version = self._admins[self._region].command("describeNodes")["clusterVersion"]
