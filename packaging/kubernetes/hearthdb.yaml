@@ -195,6 +195,8 @@ metadata:
 spec:
   serviceName: nodes
   replicas: 2
+  # Drivers use a restarted front again only after their next heartbeat.
+  minReadySeconds: 10
   # No node is ready before its peers run. Updates still replace one pod at a time, and wait for its readiness.
   podManagementPolicy: Parallel
   selector:

@@ -8,11 +8,11 @@ import shlex
 import shutil
 import signal
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 
-from faults.machines import Machine, build_shim
+from faults.machines import KEEP_PROBABILITIES, Machine, build_shim
 from harness import BINARY_PATH, Cluster, Document, run_hearthdb, wait_until
 from promises.faults import DISK_DAMAGES, RECOVERY_TIMEOUT_S, FaultInjector
 
@@ -37,8 +37,11 @@ class ExtendedInjector(FaultInjector):
         if subprocess.check_output(["stat", "--file-system", "--format=%T", directory], text=True) == "tmpfs\n":
             self.scenarios["power_loss_region"] = ("quorum", partial(self._cut_power, self._list_stores))
             self.scenarios["power_loss_cluster"] = ("cluster", partial(self._cut_power, self._list_nodes))
+            self.scenarios["drop_unsynced_writes"] = ("quorum", partial(self._cut_power, self._list_stores, [0]))
 
-    def _cut_power(self, list_targets: Callable[[], list[str]]) -> None:
+    def _cut_power(
+        self, list_targets: Callable[[], list[str]], keep_probabilities: Sequence[float] = KEEP_PROBABILITIES
+    ) -> None:
         """Restarts the targets with a library that records their syncs. Twice, they then lose their other writes."""
         machines = [Machine(self._cluster, name) for name in list_targets()]
         names = [machine.name for machine in machines]
@@ -52,7 +55,7 @@ class ExtendedInjector(FaultInjector):
             self._hold_state(self._random.uniform(2, 6))
             with self._kill_nodes(names):
                 for machine in machines:
-                    machine.discard_unsynced_writes(self._random)
+                    machine.discard_unsynced_writes(self._random, keep_probabilities)
                 if is_last:
                     self._binaries.clear()
         unsynced_count = sum(count for each in machines for name, count in each.counts.items() if "unsynced" in name)

@@ -34,5 +34,6 @@ def test_keep_all_promises_during_the_extended_faults(directory: Path) -> None:
 
 
 def test_find_the_loss_of_an_unsynced_log(directory: Path) -> None:
-    result = run_check(directory, "--fault=power_loss_region", "--duration-s=1", POWER_IGNORED_SYNCS="*.log")
+    """A random power loss can keep a majority's unsynced writes, so this one drops them all."""
+    result = run_check(directory, "--fault=drop_unsynced_writes", "--duration-s=1", POWER_IGNORED_SYNCS="*.log")
     assert re.search(rf"VIOLATED +\d+ +{Promise.DURABLE.value}", result.stdout), result.stdout

@@ -18,6 +18,7 @@ from faults.disk_faults import ManagedNode
 from harness import PROGRAM_DIRECTORY, Cluster
 
 SECTOR_BYTES = 512
+KEEP_PROBABILITIES = (0, 0, 0.5, 0.9, 1)
 # Maps a name to its inode number and to whether it is a directory.
 Entries = dict[str, tuple[int, bool]]
 
@@ -101,7 +102,7 @@ class Machine(ManagedNode):
         return path.read_bytes() if path.exists() else b""
 
     def discard_unsynced_writes(
-        self, generator: random.Random, keep_probabilities: Sequence[float] = (0, 0, 0.5, 0.9, 1)
+        self, generator: random.Random, keep_probabilities: Sequence[float] = KEEP_PROBABILITIES
     ) -> None:
         """Replace the data directory of the stopped node by one that a power loss could have left."""
         if not self.data_directory:
