@@ -15,12 +15,13 @@ use s3_bucket::S3Bucket;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
 /// The requests of one call that run at a time.
 const S3_CONCURRENCY: usize = 64;
 const DIRECTORY_CONCURRENCY: usize = 16;
 const NETWORK_THREAD_COUNT: usize = 2;
+/// For each directory.
 const MAX_FILE_THREAD_COUNT: usize = 32;
 
 type Result<T = ()> = std::result::Result<T, ArchiveError>;
@@ -36,14 +37,18 @@ fn convert_error(error: impl std::error::Error) -> ArchiveError {
     ArchiveError::Unavailable(message)
 }
 
+/// The runtime is never dropped, because that would block.
+fn start_runtime(builder: &mut Builder) -> Result<&'static Runtime> {
+    Ok(Box::leak(Box::new(builder.thread_name("archive-io").build().map_err(convert_error)?)))
+}
+
 /// Its threads start with the first store that is opened.
 #[derive(Default)]
 pub struct ObjectStorage(Mutex<OpenStores>);
 
 #[derive(Default)]
 struct OpenStores {
-    /// Never dropped, because that would block.
-    runtime: Option<&'static Runtime>,
+    network_runtime: Option<&'static Runtime>,
     stores: BTreeMap<(String, String), Arc<BlockingStore>>,
 }
 
@@ -65,22 +70,20 @@ impl ObjectStoreFactory for ObjectStorage {
             Some(name) => Backend::S3(Box::new(S3Bucket::from_environment(name)?)),
             None => Backend::Directory(PathBuf::from(format!("/{prefix}"))),
         };
-        let runtime = match open.runtime {
-            Some(runtime) => runtime,
-            None => {
-                let mut builder = tokio::runtime::Builder::new_multi_thread();
-                builder.worker_threads(NETWORK_THREAD_COUNT).max_blocking_threads(MAX_FILE_THREAD_COUNT);
-                open.runtime.insert(Box::leak(Box::new(
-                    builder.thread_name("archive-io").enable_all().build().map_err(convert_error)?,
-                )))
+        let client = Mutex::new(backend.build_client(&prefix, None)?);
+        let runtime = match (&backend, open.network_runtime) {
+            // A hanging file system blocks all file threads of its runtime, so no two directories share them.
+            (Backend::Directory(_), _) => {
+                start_runtime(Builder::new_current_thread().max_blocking_threads(MAX_FILE_THREAD_COUNT))?
+            }
+            (Backend::S3(_), Some(runtime)) => runtime,
+            (Backend::S3(_), None) => {
+                let runtime =
+                    start_runtime(Builder::new_multi_thread().worker_threads(NETWORK_THREAD_COUNT).enable_all())?;
+                *open.network_runtime.insert(runtime)
             }
         };
-        let store = Arc::new(BlockingStore {
-            client: Mutex::new(backend.build_client(&prefix, None)?),
-            backend,
-            prefix,
-            runtime,
-        });
+        let store = Arc::new(BlockingStore { client, backend, prefix, runtime });
         open.stores.insert(key, store.clone());
         Ok(store)
     }

@@ -17,7 +17,6 @@ from scenarios.archived_regions import HOME, NEAR_REGIONS, OTHER_REGION, UPLOAD_
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A move at the start of an outage leaves a gap")
 @with_trigger
 def test_restore_the_times_after_a_move_during_an_outage(tmp_path: Path, is_triggered: bool) -> None:
     """The database arrives just after the target's archive has failed. In the control, the failure is already known."""
@@ -45,7 +44,6 @@ def test_restore_the_times_after_a_move_during_an_outage(tmp_path: Path, is_trig
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("One region's hanging archive stalls the uploads of the others")
 @with_trigger
 def test_uploads_continue_while_the_archive_of_another_region_hangs(tmp_path: Path, is_triggered: bool) -> None:
     """`hearthdb backup` describes 300 databases while the other region's S3 server is paused. The control omits it."""

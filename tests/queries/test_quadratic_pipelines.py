@@ -22,7 +22,6 @@ def run_within_time_limit(database: Database, pipeline: list[Document]) -> list[
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("$median is computed again for each document of a partition")
 @with_trigger
 def test_median_of_partition_is_computed_once(database: Database, is_triggered: bool) -> None:
     """A window without bounds has one value for the whole partition, which takes one sort."""
@@ -34,7 +33,6 @@ def test_median_of_partition_is_computed_once(database: Database, is_triggered: 
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A sliding window restarts for each document")
 @with_trigger
 def test_sliding_window_does_not_restart_for_each_document(database: Database, is_triggered: bool) -> None:
     """`$top` over the remaining documents takes about as long as over the preceding ones."""
@@ -49,7 +47,6 @@ def test_sliding_window_does_not_restart_for_each_document(database: Database, i
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("$lookup with $text runs once per document")
 @with_trigger
 def test_lookup_without_variables_runs_once(database: Database, is_triggered: bool) -> None:
     """The pipeline of a `$lookup` without variables runs once, also if it has `$text`."""
@@ -71,7 +68,6 @@ def build_circle(longitude: float, latitude: float, radius: float, vertex_count:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("$geoWithin tests all pairs of edges")
 @with_trigger
 def test_geo_within_of_detailed_polygons(database: Database, is_triggered: bool) -> None:
     """25 districts of 2,000 vertices are compared with a border of 5,000 without testing all pairs of edges."""

@@ -20,8 +20,10 @@ pub enum JobClass {
     Query,
     /// Checkpoints, compaction and bulk transfers.
     Background,
-    /// Requests to the object store of the archive, which can wait for seconds.
-    Archive,
+    /// Uploads to the archive of the store's own region, which can wait for seconds.
+    ArchiveUpload,
+    /// Every other access to an archive. That of another region can hang while the uploads succeed.
+    ArchiveRequest,
 }
 
 /// Unique within one start of one worker.

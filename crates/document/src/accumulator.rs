@@ -1,5 +1,9 @@
 //! Accumulators, which `$group`, `$setWindowFields` and the expressions of the same names share.
 
+mod percentile_windows;
+mod removable_state;
+mod windows;
+
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
@@ -12,8 +16,8 @@ use crate::path::follow_path;
 use crate::percentile::{Percentiles, check_method};
 use crate::required_fields::PathVisitor;
 use crate::{
-    ArrayWriter, CowValue, Document, Expression, KeyPattern, MemoryReservation, OwnedValue, Result, Scope, Value,
-    measure_key_comparison,
+    ArrayWriter, CowValue, Document, Environment, Expression, KeyPattern, MemoryReservation, OwnedValue, Result, Scope,
+    Value, measure_key_comparison,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -264,22 +268,6 @@ impl<'s> AccumulatorState<'s> {
         Ok(())
     }
 
-    /// Returns whether the state has a constant size, so that `merge_state` applies.
-    pub fn is_mergeable(&self) -> bool {
-        matches!(self.partial, Partial::Sum(_) | Partial::Single(_) | Partial::Moments(_))
-    }
-
-    /// Adds the values that `later` has accumulated.
-    pub fn merge_state(&mut self, later: &Self) -> Result<()> {
-        match (&mut self.partial, &later.partial) {
-            (Partial::Sum(sum), Partial::Sum(other)) => sum.add_summation(other),
-            (Partial::Moments(moments), Partial::Moments(other)) => moments.add_moments(other),
-            (_, Partial::Single(Some(kept))) => self.add_value(kept.as_value(), None)?,
-            _ => {}
-        }
-        Ok(())
-    }
-
     pub fn get_result(&self) -> Result<OwnedValue> {
         let environment = self.scope.environment;
         match &self.partial {
@@ -302,16 +290,30 @@ impl<'s> AccumulatorState<'s> {
                 if divisor > 0.0 { (squared_deviations / divisor).sqrt().into() } else { CowValue::NULL }
             }
             (Partial::Percentiles(percentiles), _) => percentiles.compute_result(environment)?,
-            (Partial::Selection { values, .. }, function) => match function {
-                Function::Select { returns_array: false, .. } => environment
-                    .convert_to_owned(values.values().next().map_or(Value::Null, CowValue::as_value).into())?,
-                Function::Select { order: Order::Value, keeps_last: true, .. } => {
-                    environment.build_array(values.values().rev().map(CowValue::as_value))?
-                }
-                _ => environment.build_array(values.values().map(CowValue::as_value))?,
-            },
+            (Partial::Selection { values, .. }, function) => {
+                build_selection(function, values.values().map(CowValue::as_value), environment)?
+            }
         };
-        environment.check_computed_value(result.as_value())?;
-        Ok(if result.as_value().is_missing() { CowValue::NULL } else { result })
+        finish_result(result, environment)
     }
+}
+
+/// `values` are the selected ones, in ascending order.
+fn build_selection<'v>(
+    function: Function,
+    mut values: impl DoubleEndedIterator<Item = Value<'v>>,
+    environment: &Environment<'_>,
+) -> Result<OwnedValue> {
+    match function {
+        Function::Select { returns_array: false, .. } => {
+            environment.convert_to_owned(values.next().unwrap_or(Value::Null).into())
+        }
+        Function::Select { order: Order::Value, keeps_last: true, .. } => environment.build_array(values.rev()),
+        _ => environment.build_array(values),
+    }
+}
+
+fn finish_result(result: OwnedValue, environment: &Environment<'_>) -> Result<OwnedValue> {
+    environment.check_computed_value(result.as_value())?;
+    Ok(if result.as_value().is_missing() { CowValue::NULL } else { result })
 }

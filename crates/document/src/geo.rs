@@ -6,16 +6,16 @@
 //! # Invariant
 //! The `Region`s of a condition overlap those of every geometry that it matches, so an index needs nothing else.
 
+mod box_tree;
 mod geometry;
 mod near;
 
 use std::f64::consts::PI;
 
+use geometry::{Area, bound_cap, convert_position};
 pub use geometry::{Geometry, Region};
-use geometry::{bound_cap, convert_position};
 pub use near::NearQuery;
 
-use crate::filter::{try_all, try_any};
 use crate::path::visit_values;
 use crate::{Document, Environment, Result, Scope, Value};
 
@@ -52,8 +52,7 @@ enum Shape {
     PlanarPolygon(Vec<Position>),
     /// The radius is in radians.
     Cap(Position, f64),
-    /// Each part of a geometry must be within one of these polygons.
-    Within(Vec<Geometry>),
+    Within(Area),
     Intersects(Geometry),
 }
 
@@ -73,7 +72,8 @@ impl GeoCondition {
             ("$geoIntersects", _) => None,
             (_, "$geometry") => Some(Geometry::parse(value, environment)?)
                 .filter(Geometry::has_only_polygons)
-                .map(|area| Shape::Within(area.into_parts())),
+                .map(|polygons| Area::new(polygons, environment).map(Shape::Within))
+                .transpose()?,
             (_, "$box") if let Some(&[[x1, y1], [x2, y2]]) = positions().as_deref() => {
                 Some(Shape::Box([[x1.min(x2), y1.min(y2)], [x1.max(x2), y1.max(y2)]]))
             }
@@ -100,7 +100,7 @@ impl GeoCondition {
                 vec![[find_extremes(f64::min), find_extremes(f64::max)]]
             }
             Shape::Cap(center, radius) => bound_cap(*center, *radius),
-            Shape::Within(polygons) => Geometry::bound_geometries(polygons),
+            Shape::Within(area) => area.compute_regions(),
             Shape::Intersects(geometry) => geometry.compute_regions(),
         }
     }
@@ -129,12 +129,9 @@ impl GeoCondition {
                 Some((geometry, center)) => PI - geometry.measure_distance(center * -1.0, environment)? <= *radius,
                 None => false,
             },
-            Shape::Within(polygons) => match parse_geometry()? {
-                Some(geometry) => try_all(&geometry.into_parts(), |part| {
-                    try_any(polygons, |polygon| polygon.contains_geometry(part, environment))
-                })?,
-                None => false,
-            },
+            Shape::Within(area) => {
+                parse_geometry()?.map_or(Ok(false), |geometry| area.contains_geometry(geometry, environment))?
+            }
             Shape::Intersects(other) => {
                 parse_geometry()?.map_or(Ok(false), |geometry| other.intersects_geometry(&geometry, environment))?
             }

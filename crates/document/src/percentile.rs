@@ -9,6 +9,11 @@ pub(crate) fn check_method(name: &str, method: Value<'_>) -> Result<()> {
     Ok(())
 }
 
+/// Percentiles ignore NaN, and a value that is no number.
+pub(crate) fn convert_input(value: Value<'_>) -> Option<f64> {
+    value.to_f64().filter(|number| !number.is_nan())
+}
+
 pub(crate) struct Percentiles {
     /// `None` for the median.
     fractions: Option<Vec<f64>>,
@@ -30,9 +35,8 @@ impl Percentiles {
         Ok(Self { fractions: fractions.map(parse_fractions).transpose()?, numbers: Vec::new() })
     }
 
-    /// Ignores NaN, and a value that is no number.
     pub fn add_value(&mut self, value: Value<'_>) {
-        self.numbers.extend(value.to_f64().filter(|number| !number.is_nan()));
+        self.numbers.extend(convert_input(value));
     }
 
     pub fn compute_result(&self, environment: &Environment<'_>) -> Result<OwnedValue> {
@@ -40,9 +44,19 @@ impl Percentiles {
         memory.grow(size_of_val(&self.numbers[..]))?;
         let mut numbers = self.numbers.clone();
         environment.sort_items(&mut numbers, |_| 3, f64::total_cmp)?;
+        self.select_numbers(numbers.len(), |rank| numbers[rank], environment)
+    }
+
+    /// Returns the result for `count` numbers, which `get_number` returns by their index in ascending order.
+    pub fn select_numbers(
+        &self,
+        count: usize,
+        get_number: impl Fn(usize) -> f64,
+        environment: &Environment<'_>,
+    ) -> Result<OwnedValue> {
         let select_number = |fraction: f64| {
-            let rank = (fraction * numbers.len() as f64).ceil() as usize;
-            numbers.get(rank.saturating_sub(1)).map_or(Value::Null, |&number| number.into())
+            let rank = ((fraction * count as f64).ceil() as usize).saturating_sub(1);
+            if rank < count { get_number(rank).into() } else { Value::Null }
         };
         match &self.fractions {
             Some(fractions) => environment.build_array(fractions.iter().map(|&fraction| select_number(fraction))),

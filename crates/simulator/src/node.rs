@@ -218,7 +218,7 @@ impl Context for NodeContext<'_> {
         let max_delay = match job.class {
             JobClass::Log | JobClass::Read => 2 * MILLISECOND,
             JobClass::Query | JobClass::Background => 30 * MILLISECOND,
-            JobClass::Archive => 100 * MILLISECOND,
+            JobClass::ArchiveUpload | JobClass::ArchiveRequest => 100 * MILLISECOND,
         };
         let delay = self.network.random.random_range(0..max_delay) * self.machine.slowdown;
         if self.machine.slowdown > 1 {

@@ -73,11 +73,10 @@ fn upload_bases(
 
 enum Step {
     /// Reads the first rows of the queue before the period that starts at `period_sequence`.
-    Reading {
-        period_sequence: u64,
-    },
+    Reading { period_sequence: u64 },
     Uploading {
-        queue_keys: Vec<Vec<u8>>,
+        /// One per image, if the images are pinned.
+        proposals: Vec<ProposalId>,
         started_at: Instant,
     },
 }
@@ -88,6 +87,8 @@ pub(super) struct BaseUploader {
     /// were lost, the next leader would start the stream with another key, which could not open the uploaded image.
     pinned_bases: VecDeque<(Option<ProposalId>, PendingBase)>,
     job: Option<(JobId, LogId, Step)>,
+    /// The upload of pinned images has failed, and no round has succeeded since.
+    is_retry_delayed: bool,
     should_check_queue: bool,
     has_first_bases: bool,
     paused_until: Instant,
@@ -114,7 +115,7 @@ impl BaseUploader {
     }
 
     pub fn request_queue_check(&mut self, has_new_streams: bool) {
-        self.should_check_queue = true;
+        (self.should_check_queue, self.is_retry_delayed) = (true, false);
         self.has_first_bases |= has_new_streams;
     }
 
@@ -134,14 +135,16 @@ impl BaseUploader {
     pub fn advance_work(&mut self, context: &mut dyn LeaderContext, spool: &Spool, is_upload_failing: bool) {
         let log = spool.get_log();
         self.pinned_bases.retain(|(_, base)| log.is_some_and(|log| log.id == base.log) && !base.snapshot.is_revoked());
-        let Some(log) = log.filter(|_| self.job.is_none() && !is_upload_failing) else { return };
+        let Some(log) = log.filter(|_| self.job.is_none() && !is_upload_failing && !self.is_retry_delayed) else {
+            return;
+        };
         if !self.pinned_bases.is_empty() {
             let is_applied =
                 |(proposal, _): &mut (Option<_>, _)| spool.is_applied(proposal.expect("record_copy_change has run"));
             let applied_bases = std::iter::from_fn(|| self.pinned_bases.pop_front_if(is_applied));
-            let bases = Vec::from_iter(applied_bases.take(BATCH_IMAGE_COUNT).map(|(_, base)| base));
+            let (proposals, bases): (Vec<_>, Vec<_>) = applied_bases.take(BATCH_IMAGE_COUNT).unzip();
             if !bases.is_empty() {
-                self.start_upload(context, spool, bases);
+                self.start_upload(context, spool, bases, proposals.into_iter().flatten().collect());
             }
         } else if (self.should_check_queue || (self.is_resume_pending && context.get_time() >= self.paused_until))
             && spool.is_root_applied()
@@ -158,16 +161,23 @@ impl BaseUploader {
         }
     }
 
-    fn start_upload(&mut self, context: &mut dyn LeaderContext, spool: &Spool, bases: Vec<PendingBase>) {
+    fn start_upload(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        spool: &Spool,
+        bases: Vec<PendingBase>,
+        proposals: Vec<ProposalId>,
+    ) {
         let log = spool.get_log().expect("the bases belong to the log");
         let (rows, mut nonces) = (context.get_snapshot(log.rows), Nonces::generate(context));
-        let queue_keys = bases.iter().map(|base| base.queue_key.clone()).collect();
         let job = spool.spawn_job(context, log, move |bucket| {
-            let bucket = bucket?;
-            bucket.prepare_manifest(&mut nonces)?;
-            upload_bases(&bucket, &mut nonces, &*rows, &bases)
+            let result = bucket.and_then(|bucket| {
+                bucket.prepare_manifest(&mut nonces)?;
+                upload_bases(&bucket, &mut nonces, &*rows, &bases)
+            });
+            (bases, result)
         });
-        self.job = Some((job, log.id, Step::Uploading { queue_keys, started_at: context.get_time() }));
+        self.job = Some((job, log.id, Step::Uploading { proposals, started_at: context.get_time() }));
     }
 
     pub fn handle_job(
@@ -183,15 +193,23 @@ impl BaseUploader {
             Step::Reading { period_sequence } => take_output::<Result<_>>(output)
                 .and_then(|page| self.handle_page(context, clock, spool, page, period_sequence))
                 .map(|()| Vec::new()),
-            Step::Uploading { queue_keys, started_at } => {
-                take_output::<Result<Vec<DatabaseSize>>>(output).inspect(|_| {
-                    spool.propose(context, |batch| queue_keys.iter().for_each(|key| batch.delete(rows, key)));
+            Step::Uploading { proposals, started_at } => {
+                let (bases, result) = take_output::<(Vec<PendingBase>, Result<Vec<DatabaseSize>>)>(output);
+                if result.is_ok() {
+                    spool.propose(context, |batch| bases.iter().for_each(|base| batch.delete(rows, &base.queue_key)));
                     (self.should_check_queue, self.has_failed, self.error) = (true, false, None);
-                    if queue_keys[0] >= build_queue_prefix(LARGE_CHANGE_PERIOD + 1) {
+                    if bases[0].queue_key >= build_queue_prefix(LARGE_CHANGE_PERIOD + 1) {
                         let now = context.get_time();
                         self.paused_until = now + (now - started_at) * PERIOD_PAUSE_FACTOR;
                     }
-                })
+                } else {
+                    // An image from the queue would start later, so the pinned ones stay until they are revoked.
+                    self.is_retry_delayed = !proposals.is_empty();
+                    for (proposal, base) in proposals.into_iter().zip(bases).rev() {
+                        self.pinned_bases.push_front((Some(proposal), base));
+                    }
+                }
+                result
             }
         };
         // The queue keeps its rows, and the next round requests another check.
@@ -242,7 +260,7 @@ impl BaseUploader {
             })
         });
         let bases = bases.collect::<Result<_>>()?;
-        self.start_upload(context, spool, bases);
+        self.start_upload(context, spool, bases, Vec::new());
         Ok(())
     }
 }

@@ -58,7 +58,7 @@ impl Schedule {
             let bucket = Bucket::open(settings.as_ref(), &job.archive, None)?;
             job.delete_expired_objects(&bucket)
         };
-        self.job = Some((context.spawn_job(Job::new(JobClass::Archive, run_job)), end_step));
+        self.job = Some((context.spawn_job(Job::new(JobClass::ArchiveRequest, run_job)), end_step));
         self.next_step = Some(next_step);
         let max_retry_delay = MAX_RETRY_DELAY.min(Duration::from_millis(pass_ms));
         let retry_delay = if self.error.is_some() { max_retry_delay.min(2 * self.retry_delay) } else { Duration::ZERO };

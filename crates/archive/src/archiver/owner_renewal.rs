@@ -43,7 +43,7 @@ impl OwnerRenewal {
             // A failure in one archive does not stop the others.
             Vec::from_iter(archives.iter().map(renew_archive)).into_iter().collect()
         };
-        self.job = Some(context.spawn_job(Job::new(JobClass::Archive, run_job)));
+        self.job = Some(context.spawn_job(Job::new(JobClass::ArchiveRequest, run_job)));
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {

@@ -13,9 +13,12 @@ use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::{Caller, LeaderContext};
 use std::collections::BTreeMap;
 
+/// For each of the two owners.
 const MAX_RUNNING_COUNT: usize = 1024;
-/// All of them together get one owner's share of the pool, so that they cannot starve the uploads.
-pub(super) const JOB_OWNER: DatabaseId = DatabaseId(0);
+/// Every `describeDatabase` reads all archives, so these requests accumulate if one hangs. As an owner of their own in the
+/// job pool, they do not delay restores and erasures.
+const DESCRIPTION_OWNER: DatabaseId = DatabaseId(u64::MAX);
+const COMMAND_OWNER: DatabaseId = DatabaseId(0);
 
 fn run_request(
     settings: Option<&ArchiveSettings>,
@@ -85,7 +88,7 @@ fn erase_archives(
 }
 
 #[derive(Default)]
-pub(super) struct RequestJobs(BTreeMap<JobId, Caller>);
+pub(super) struct RequestJobs(BTreeMap<JobId, (Caller, DatabaseId)>);
 
 impl RequestJobs {
     pub fn start_request(
@@ -95,18 +98,20 @@ impl RequestJobs {
         caller: Caller,
         request: ArchiveRequest,
     ) {
-        if self.0.values().any(|running| *running == caller) {
+        if self.0.values().any(|(running, _)| *running == caller) {
             return;
         }
-        if self.0.len() >= MAX_RUNNING_COUNT {
+        let owner = if matches!(request, ArchiveRequest::Describe(_)) { DESCRIPTION_OWNER } else { COMMAND_OWNER };
+        if self.0.values().filter(|(_, running)| *running == owner).count() >= MAX_RUNNING_COUNT {
             let error = ArchiveError::Unavailable(format!("{MAX_RUNNING_COUNT} requests already wait for it"));
             return send_response(context, caller, ArchiveResponse::Rejected(error.to_rejection()));
         }
         let (nonces, now) = (Nonces::generate(context), context.get_shard_time());
         let (settings, history_nonces) = (spool.settings.clone(), spool.history_nonces.clone());
-        let job =
-            Job::new(JobClass::Archive, move || run_request(settings.as_ref(), request, nonces, now, &history_nonces));
-        self.0.insert(context.spawn_job(job.with_owner(JOB_OWNER)), caller);
+        let job = Job::new(JobClass::ArchiveRequest, move || {
+            run_request(settings.as_ref(), request, nonces, now, &history_nonces)
+        });
+        self.0.insert(context.spawn_job(job.with_owner(owner)), (caller, owner));
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {
@@ -116,10 +121,10 @@ impl RequestJobs {
     pub fn handle_job(&mut self, context: &mut dyn LeaderContext, job: JobId, output: JobOutput) {
         let response =
             take_output::<Result<_>>(output).unwrap_or_else(|error| ArchiveResponse::Rejected(error.to_rejection()));
-        send_response(context, self.0.remove(&job).expect("the job is running"), response);
+        send_response(context, self.0.remove(&job).expect("the job is running").0, response);
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
-        self.0.into_values()
+        self.0.into_values().map(|(caller, _)| caller)
     }
 }

@@ -4,7 +4,6 @@
 //! - The keyspace is in `ShardRoot::partial_copies` until it serves or is dropped.
 //! - A database is filled at most once, so a delayed request cannot overwrite it after it has taken its name.
 
-use super::requests::JOB_OWNER;
 use super::spool::Spool;
 use super::{CopyChangeRows, ShardFormat, send_response, take_output};
 use crate::error::{ArchiveError, Result};
@@ -22,6 +21,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// In the job pool, the reads of all restores share their threads equally with the other kinds of request.
+const JOB_OWNER: DatabaseId = DatabaseId(u64::MAX - 1);
 /// Per shard. Each holds about 40 MiB, and the largest of its commits.
 const MAX_RUNNING_COUNT: usize = 8;
 /// The caller then renews the lease of the staged database, and retries.
@@ -100,7 +101,7 @@ impl Restore {
     fn start_reading(&mut self, context: &mut dyn LeaderContext, spool: &Spool, database: DatabaseId) {
         let (plan, schemas) = (self.plan.clone(), self.schemas.clone());
         let (settings, format, root) = (spool.settings.clone(), spool.format, context.get_snapshot(ROOT_KEYSPACE));
-        let job = Job::new(JobClass::Archive, move || {
+        let job = Job::new(JobClass::ArchiveRequest, move || {
             if root.get(&build_restore_key(database), ReadMode::Blocking)?.is_some() {
                 return Ok(None);
             }
@@ -166,7 +167,7 @@ impl Restore {
         }
         let (format, plan, schemas) = (spool.format, self.plan.clone(), self.schemas.clone());
         let start_job = |reader| {
-            let job = Job::new(JobClass::Archive, move || read_chunk(reader, &plan, &schemas, format));
+            let job = Job::new(JobClass::ArchiveRequest, move || read_chunk(reader, &plan, &schemas, format));
             Stage::Reading(context.spawn_job(job.with_owner(JOB_OWNER)))
         };
         self.stage = reader.map_or(Stage::Written, start_job);

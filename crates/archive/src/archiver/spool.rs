@@ -183,7 +183,8 @@ impl Spool {
         run: impl FnOnce(Result<Bucket>) -> T + Send + 'static,
     ) -> JobId {
         let (settings, archive) = (self.settings.clone(), log.archive.clone());
-        context.spawn_job(Job::new(JobClass::Archive, move || run(Bucket::open(settings.as_ref(), &archive, None))))
+        context
+            .spawn_job(Job::new(JobClass::ArchiveUpload, move || run(Bucket::open(settings.as_ref(), &archive, None))))
     }
 
     /// Ends the current log with whatever it has not uploaded, and starts one in `archive`.

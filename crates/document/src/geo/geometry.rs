@@ -1,6 +1,12 @@
 //! GeoJSON on the unit sphere, with the edge predicates and bounds of the `s2` crate.
 
-use s2::edge_crossings::{Crossing, crossing_sign, edge_or_vertex_crossing};
+mod relations;
+
+use std::sync::{Mutex, OnceLock};
+
+pub(super) use relations::Area;
+use relations::GeometryIndex;
+use s2::edge_crossings::edge_or_vertex_crossing;
 use s2::edgeutil::distance_from_segment;
 use s2::latlng::LatLng;
 use s2::point::Point;
@@ -8,7 +14,6 @@ use s2::rect::Rect;
 use s2::rect_bounder::RectBounder;
 
 use super::{Position, parse_position};
-use crate::filter::{try_all, try_any};
 use crate::{Environment, ErrorCode, Result, Value};
 
 /// The lowest and the highest corner of a rectangle.
@@ -25,6 +30,8 @@ pub struct Geometry {
     /// Lines, and points as chains of one vertex.
     chains: Vec<Vec<Point>>,
     polygons: Vec<Polygon>,
+    /// Built by the first comparison with another geometry.
+    index: OnceLock<Box<GeometryIndex>>,
 }
 
 struct Polygon {
@@ -32,6 +39,8 @@ struct Polygon {
     rings: Vec<Vec<Point>>,
     /// All vertices are in the hemisphere around this point.
     center: Point,
+    /// The latest point that was located with the index, and whether the polygon encloses it.
+    located_point: Mutex<Option<(Point, bool)>>,
 }
 
 /// Returns `None` unless `position` is a valid longitude and latitude.
@@ -104,17 +113,6 @@ impl Polygon {
         let edges = self.rings.iter().flat_map(|ring| iter_edges(ring));
         point.0.dot(&self.center.0) > 0.0
             && edges.filter(|(start, end)| edge_or_vertex_crossing(point, &outside, start, end)).count() % 2 == 1
-    }
-
-    /// Unless their edges cross, the first vertex that is not on the shell decides.
-    fn encloses_ring(&self, ring: &[Point], environment: &Environment<'_>) -> Result<bool> {
-        for vertex in ring {
-            environment.charge_work(EDGE_WORK_NS * self.rings[0].len())?;
-            if !iter_edges(&self.rings[0]).any(|edge| is_on_edge(vertex, edge)) {
-                return Ok(self.encloses_point(vertex));
-            }
-        }
-        Ok(false)
     }
 }
 
@@ -202,58 +200,6 @@ impl Geometry {
         self.polygons.iter().any(|polygon| polygon.encloses_point(point))
     }
 
-    fn touches_point(&self, point: &Point, environment: &Environment<'_>) -> Result<bool> {
-        self.charge_edges(environment)?;
-        Ok(self.encloses_point(point) || self.iter_edges().any(|edge| is_on_edge(point, edge)))
-    }
-
-    /// Returns whether two edges cross at a point that is a vertex of neither.
-    fn crosses_geometry(&self, other: &Self, environment: &Environment<'_>) -> Result<bool> {
-        try_any(other.iter_edges().filter(|(start, end)| start != end), |edge| {
-            self.charge_edges(environment)?;
-            Ok(self.iter_edges().any(|own| {
-                crossing_sign(edge.0, edge.1, own.0, own.1) == Crossing::Cross
-                    && ![(edge.0, own), (edge.1, own), (own.0, edge), (own.1, edge)]
-                        .iter()
-                        .any(|&(point, edge)| is_on_edge(point, edge))
-            }))
-        })
-    }
-
-    pub(super) fn intersects_geometry(&self, other: &Self, environment: &Environment<'_>) -> Result<bool> {
-        let touches_vertex = |left: &Self, right: &Self| {
-            try_any(right.iter_chains().flatten(), |vertex| left.touches_point(vertex, environment))
-        };
-        Ok(touches_vertex(self, other)?
-            || (!other.is_point() && (touches_vertex(other, self)? || self.crosses_geometry(other, environment)?)))
-    }
-
-    /// Returns each point, line and polygon as a geometry.
-    pub(super) fn into_parts(self) -> Vec<Self> {
-        let chains = self.chains.into_iter().map(|chain| Self { chains: vec![chain], ..Self::default() });
-        chains
-            .chain(self.polygons.into_iter().map(|polygon| Self { polygons: vec![polygon], ..Self::default() }))
-            .collect()
-    }
-
-    /// Requires a single polygon, because an edge of one that overlaps it would count as a boundary.
-    pub(super) fn contains_geometry(&self, other: &Self, environment: &Environment<'_>) -> Result<bool> {
-        // An edge between two points of the boundary can lie outside, and a polygon can surround a hole.
-        let contains_edge = |(start, end): (&Point, &Point)| {
-            Ok(self.touches_point(start, environment)?
-                && (start == end
-                    || (self.touches_point(end, environment)?
-                        && self.touches_point(&Point((start.0 + end.0).normalize()), environment)?)))
-        };
-        let is_surrounded = |vertex: &Point| {
-            other.charge_edges(environment)?;
-            Ok(other.encloses_point(vertex) && !other.iter_edges().any(|edge| is_on_edge(vertex, edge)))
-        };
-        Ok(try_all(other.iter_edges(), contains_edge)?
-            && !self.crosses_geometry(other, environment)?
-            && (other.polygons.is_empty() || !try_any(self.iter_chains().flatten(), is_surrounded)?))
-    }
-
     /// Returns the angle in radians between `point` and the nearest point of the geometry.
     pub(super) fn measure_distance(&self, point: Point, environment: &Environment<'_>) -> Result<f64> {
         self.charge_edges(environment)?;
@@ -266,7 +212,7 @@ impl Geometry {
         Self::bound_geometries(std::slice::from_ref(self))
     }
 
-    pub(super) fn bound_geometries(geometries: &[Self]) -> Vec<Region> {
+    fn bound_geometries(geometries: &[Self]) -> Vec<Region> {
         let bound_chain = |chain: &[Point]| {
             let mut bounder = RectBounder::new();
             chain.iter().for_each(|vertex| bounder.add_point(vertex));
@@ -328,14 +274,15 @@ fn parse_polygon(value: Value<'_>, environment: &Environment<'_>) -> Result<Poly
             "a polygon that reaches 90 degrees from its center is not supported; split it into a MultiPolygon"
         );
     }
-    let mut polygon = Polygon { rings, center };
-    let holes = polygon.rings.split_off(1);
-    // Releases up to 0.4.0 indexed such polygons.
-    for hole in holes.iter().filter(|_| !environment.is_parsing_stored_definitions()) {
-        if !polygon.encloses_ring(hole, environment)? {
-            fail!(BadValue, "each further ring of a polygon must be inside the first, but the rings are {value}");
+    let build_polygon = |rings| Polygon { rings, center, located_point: Mutex::new(None) };
+    // Releases up to 0.4.0 indexed polygons with other rings.
+    if rings.len() > 1 && !environment.is_parsing_stored_definitions() {
+        let shell = Geometry { polygons: vec![build_polygon(rings[..1].to_vec())], ..Geometry::default() };
+        for hole in &rings[1..] {
+            if !shell.encloses_ring(hole, environment)? {
+                fail!(BadValue, "each further ring of a polygon must be inside the first, but the rings are {value}");
+            }
         }
     }
-    polygon.rings.extend(holes);
-    Ok(polygon)
+    Ok(build_polygon(rings))
 }

@@ -10,7 +10,10 @@ use bytes::Bytes;
 
 use super::execution::append_result;
 use super::parser::parse_path;
-use super::{Context, DocumentSink, DocumentSource, Pipeline, Selection, Stage, finish_document};
+use super::{
+    Context, DocumentSink, DocumentSource, Pipeline, ScoredDocument, Selection, Stage, emit_scored_documents,
+    finish_document,
+};
 use crate::expression::parse_named_arguments;
 use crate::filter::{try_all, try_any};
 use crate::key_encoding::KeyBuffer;
@@ -83,7 +86,7 @@ pub(super) enum JoinStrategy<'s> {
     Table(JoinTable<'s>),
     /// The results of a subquery that does not depend on the input document.
     Cache {
-        results: Vec<Bytes>,
+        results: Vec<ScoredDocument>,
         _memory: MemoryReservation<'s>,
     },
     Scan,
@@ -179,9 +182,9 @@ impl<'a> Lookup<'a> {
             let (mut results, mut memory) = (Vec::new(), environment.create_reservation());
             let (max_bytes, mut size_bytes) = (get_max_table_bytes(context.scope), 0);
             self.subquery.run(context, &mut |result| {
-                size_bytes += 2 * size_of::<Bytes>() + result.len();
+                size_bytes += 2 * size_of::<ScoredDocument>() + result.len();
                 memory.resize(size_bytes.min(max_bytes))?;
-                results.push(crate::detach_document(result));
+                results.push((crate::detach_document(result), environment.text_score.get()));
                 Ok(size_bytes <= max_bytes)
             })?;
             *strategy = if size_bytes <= max_bytes {
@@ -191,7 +194,7 @@ impl<'a> Lookup<'a> {
             };
         }
         let JoinStrategy::Cache { results, .. } = strategy else { return self.subquery.run(context, sink) };
-        try_all(results, |result| environment.charge_work(20).and_then(|()| sink(result.clone()))).map(drop)
+        emit_scored_documents(results.iter().cloned(), context.scope, sink)
     }
 
     /// Reads the documents that match `document` and the subquery's selection, whose variables are in `inner_scope`.
@@ -272,14 +275,14 @@ fn count_shared_stages(stages: Document<'_>, variables: &[Variable<'_>], scope: 
     Ok(Some(stages.iter_elements().count()))
 }
 
-/// Returns false only if `specification` refers to none of `variables` and uses neither random numbers nor text scores.
+/// Returns false only if `specification` refers to none of `variables` and uses no random numbers.
 fn may_vary(specification: Value<'_>, variables: &[Variable<'_>], scope: &Scope<'_>) -> Result<bool> {
     scope.environment.charge_work(20 + 3 * variables.len())?;
     if let Value::String([b'$', b'$', reference @ ..]) = specification {
         return Ok(variables.iter().any(|variable| reference.starts_with(variable.0)));
     }
     try_any(specification.as_container().unwrap_or_default().iter(), |(name, value)| {
-        Ok(matches!(name, b"$rand" | b"$sample" | b"$text") || may_vary(value, variables, scope)?)
+        Ok(matches!(name, b"$rand" | b"$sample") || may_vary(value, variables, scope)?)
     })
 }
 

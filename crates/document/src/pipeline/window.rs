@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::fill::{carry_last_values, interpolate_values};
 use super::{DocumentSink, finish_document};
-use crate::accumulator::{Accumulator, AccumulatorState, Function};
+use crate::accumulator::{Accumulator, Function};
 use crate::arithmetic::Arithmetic;
 use crate::expression::{TimeUnit, parse_named_arguments};
 use crate::key_encoding::{KeyBuffer, measure_heap_bytes};
@@ -271,59 +271,14 @@ impl<'a> WindowFunction<'a> {
             }),
             Self::LastValue(input) => carry_last_values(input, documents, scope, emit_value),
             Self::Interpolation(input) => interpolate_values(input, sort.fields[0].path, documents, scope, emit_value),
-            Self::Accumulate(accumulator, window) => accumulate_windows(
-                accumulator,
+            Self::Accumulate(accumulator, window) => accumulator.accumulate_windows(
                 documents,
-                window.compute_ranges(documents, sort, scope)?,
+                &window.compute_ranges(documents, sort, scope)?,
                 scope,
                 emit_value,
             ),
         }
     }
-}
-
-/// Accumulates each window as a head and a tail. The tail grows as the window's end advances. When the window's start
-/// enters the tail, the tail becomes the head, with one state for each of its suffixes. So each document is added
-/// twice, whatever the window's width. An accumulator that cannot merge states starts again instead.
-fn accumulate_windows(
-    accumulator: &Accumulator<'_>,
-    documents: &[Document<'_>],
-    windows: Vec<Range<usize>>,
-    scope: &Scope<'_>,
-    emit_value: &mut dyn FnMut(OwnedValue) -> Result<()>,
-) -> Result<()> {
-    let create_state = || accumulator.create_state(Value::Missing, scope);
-    let (mut tail_state, mut tail) = (create_state()?, 0..0);
-    // The state at index `n` covers the `n + 1` documents before the tail.
-    let mut head_states: Vec<AccumulatorState<'_>> = Vec::new();
-    for window in windows {
-        if window.end < tail.end || !(tail.start - head_states.len()..=tail.start).contains(&window.start) {
-            let boundary = if tail_state.is_mergeable() { window.end } else { window.start };
-            (tail_state, tail) = (create_state()?, boundary..boundary);
-            head_states.clear();
-            for &document in documents[window.start..boundary].iter().rev() {
-                let mut state = create_state()?;
-                accumulator.add_document(&mut state, document)?;
-                head_states.last().map(|later| state.merge_state(later)).transpose()?;
-                head_states.push(state);
-            }
-        }
-        documents[tail.end..window.end]
-            .iter()
-            .try_for_each(|&document| accumulator.add_document(&mut tail_state, document))?;
-        tail.end = window.end;
-        head_states.truncate(tail.start - window.start);
-        emit_value(match head_states.last() {
-            None => tail_state.get_result()?,
-            Some(head_state) => {
-                let mut state = create_state()?;
-                state.merge_state(head_state)?;
-                state.merge_state(&tail_state)?;
-                state.get_result()?
-            }
-        })?;
-    }
-    Ok(())
 }
 
 impl<'a> Window<'a> {
