@@ -4,7 +4,7 @@
 
 use super::existing_database::verify_existing_database;
 use super::list_histories;
-use super::users::{build_user_record, create_missing_users};
+use super::users::{build_user_record, create_missing_users, has_users};
 use crate::config::load_master_key;
 use crate::object_storage::ObjectStorage;
 use crate::output::print_reply;
@@ -157,6 +157,8 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         BTreeMap::from_iter(options.names.iter().flatten().map(|name| (reader.build_directory(name), name)));
     // Whether the target recovers from a loss of its own, and not from that of another cluster at the URL.
     let is_target_loss = Cell::new(false);
+    // Whether a selected database is in a log of the target, and whether one is in another cluster's.
+    let (has_target_database, has_other_database) = (Cell::new(false), Cell::new(false));
     let restores = databases.try_for_each_concurrent(options.concurrency, async |ArchivedDatabase { name, state }| {
         let name = names_by_directory.get(&name).map_or(name, |name| name.to_string());
         if options.names.is_some() && !missing_names.borrow_mut().remove(&name) {
@@ -169,7 +171,9 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
                 let schema = find_archived_schema(&reader, &catalogs, &cluster_schemas, &state);
                 let (is_target_database, follows_target_loss) = match &state {
                     ArchivedState::Restorable { plan, follows_target_loss, .. } => {
-                        (reader.is_target_log(plan.log), *follows_target_loss)
+                        let is_target_log = reader.is_target_log(plan.log);
+                        if is_target_log { &has_target_database } else { &has_other_database }.set(true);
+                        (is_target_log, *follows_target_loss)
                     }
                     ArchivedState::Departed { .. } => (false, false),
                 };
@@ -206,8 +210,24 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     if options.with_users && catalog.is_none() {
         summary.report_failure("the users", "the newest copy of the catalog in the archive does not have them");
     }
+    // The target may have dropped the users of its predecessor, so only a restore of the predecessor's data creates them.
+    let restores_predecessor = has_other_database.get() || (at.is_some() && !has_target_database.get());
+    let predecessor_time_ms =
+        reader.find_predecessor_time_ms().filter(|_| !is_target_loss.get() && !restores_predecessor);
     if let Some(catalog) = catalog.filter(|_| options.with_users) {
         for users in catalog.users.chunks(USER_BATCH_SIZE) {
+            if let Some(time_ms) = predecessor_time_ms {
+                if has_users(connection, &Vec::from_iter(users.iter().map(|user| user.name.as_str()))).await? {
+                    continue;
+                }
+                let reason = format!(
+                    "they are those of another cluster at this URL, none of whose databases is selected; to create them, \
+                     restore that cluster's state with --at {}",
+                    DateTime::from_millis(time_ms).try_to_rfc3339_string()?
+                );
+                summary.report_failure("the users", reason);
+                break;
+            }
             let documents = users.iter().map(|user| build_user_record(&build_user_description(user, true).try_into()?));
             let map_region = |region: &str| if region == options.region { target_region } else { region }.to_owned();
             let imported = create_missing_users(

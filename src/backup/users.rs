@@ -88,7 +88,7 @@ pub async fn create_missing_users(
         omitted_regions.remove(name);
         // The role `restore` cannot create a root user, and is told so even if that user exists.
         let exists = code == USER_EXISTS_ERROR_NUMBER
-            || (code == ErrorCode::Unauthorized.get_number() && has_user(connection, name).await?);
+            || (code == ErrorCode::Unauthorized.get_number() && has_users(connection, &[name]).await?);
         if !exists {
             failures.push((name.to_owned(), error.get_str("errmsg")?.to_owned()));
         }
@@ -104,6 +104,7 @@ pub async fn create_missing_users(
     Ok(ImportedUsers { created_count, failures })
 }
 
-async fn has_user(connection: &Connection, name: &str) -> anyhow::Result<bool> {
-    Ok(!connection.run_idempotent_command(doc! {"usersInfo": name}).await?.get_array("users")?.is_empty())
+/// Returns whether all of the distinct `names` exist.
+pub async fn has_users(connection: &Connection, names: &[&str]) -> anyhow::Result<bool> {
+    Ok(connection.run_idempotent_command(doc! {"usersInfo": names}).await?.get_array("users")?.len() == names.len())
 }

@@ -1,6 +1,8 @@
 """The outage of an archive leaves no gap, and delays no other region."""
 
+import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -11,6 +13,7 @@ from harness import (
     assert_promise,
     require_condition,
     run_cluster,
+    wait_until,
 )
 from markers import with_trigger
 from scenarios.archived_regions import HOME, NEAR_REGIONS, OTHER_REGION, UPLOAD_DELAY_S, ArchiveDirectory
@@ -64,3 +67,23 @@ def test_uploads_continue_while_the_archive_of_another_region_hangs(tmp_path: Pa
         shards = next(archive["shards"] for archive in archives if archive["region"] == HOME)
         statuses = [(shard["state"], shard["lagSeconds"]) for shard in shards]
         assert_promise(all(lag_s < 10 for _, lag_s in statuses), f"the states and lags in {HOME} are {statuses}")
+
+
+@pytest.mark.slow
+def test_uploads_continue_while_the_directory_of_another_region_hangs(tmp_path: Path) -> None:
+    """The other region's manifest is a FIFO, so each read of it blocks as on a hanging NFS mount."""
+    with run_cluster([HOME, OTHER_REGION], NEAR_REGIONS) as cluster:
+        archives = {region: ArchiveDirectory(tmp_path, region) for region in cluster.regions}
+        for region, archive in archives.items():
+            archive.configure_region(cluster, region)
+        database, admin = cluster.create_named_database(), cluster.client.admin
+        wait_for_archive(database, mark_time())
+        manifest_path = archives[OTHER_REGION].objects / OTHER_REGION / "manifest"
+        os.mkfifo(tmp_path / "fifo")
+        (tmp_path / "fifo").replace(manifest_path)
+        with ThreadPoolExecutor(50) as executor:
+            replies = list(executor.map(lambda _: admin.command("describeDatabase", database.name), range(100)))
+        require_condition(all("archiveError" in reply for reply in replies), "the descriptions wait for the archive")
+        home_paths = set(archives[HOME].objects.rglob("*.key"))
+        admin.command("createDatabases", [f"new_{index}" for index in range(50)], region=HOME)
+        wait_until(lambda: len(set(archives[HOME].objects.rglob("*.key")) - home_paths) == 50, "all keys are uploaded")

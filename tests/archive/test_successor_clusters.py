@@ -119,3 +119,46 @@ def test_region_restore_reports_a_name_that_was_created_again(
     assert cluster.client.user_a.entries.distinct("_id") == ["source"]
     wait_for_archive(cluster.client.user_a, mark_time())
     successor.restore_region(archive)
+
+
+@pytest.mark.slow
+@with_trigger
+def test_region_restore_reports_a_name_that_was_created_before_the_archive(
+    successor: Successor, is_triggered: bool
+) -> None:
+    """The successor creates `user_a`, starts its archive, and drops the name. The control restores `user_a` instead."""
+    cluster, archive = successor.cluster, successor.former_archive
+    if is_triggered:
+        cluster.create_named_database()
+    else:
+        successor.restore_region(archive, "user_a")
+    archive.configure_region(cluster, takeOver=True)
+    wait_for_archive(cluster.client.user_a, mark_time())
+    cluster.client.drop_database("user_a")
+    flush_archives(cluster)
+    exit_status, output = run_region_restore(cluster, archive.url, successor.key_path)
+    assert_promise(exit_status == int(is_triggered), f"{exit_status=}: {output}")
+    assert cluster.client.list_database_names() == ["user_b"]
+    if hint := re.search(r"--at (\S+)", output):
+        successor.restore_region(archive, "--at", hint[1], "user_a")
+        assert cluster.client.user_a.entries.distinct("_id") == ["source"]
+    assert bool(hint) == is_triggered
+
+
+@pytest.mark.slow
+def test_region_restore_without_a_loss_omits_the_users_of_a_former_cluster(successor: Successor) -> None:
+    """The successor drops a user, and repeats the restore once the archive has its own copies of the databases."""
+    cluster, archive, admin = successor.cluster, successor.former_archive, successor.cluster.client.admin
+    successor.restore_region(archive, "--with-users")
+    archive.configure_region(cluster, takeOver=True)
+    for name in ("user_a", "user_b"):
+        wait_for_archive(cluster.client[name], mark_time())
+    successor.restore_region(archive, "--with-users")
+
+    admin.command("dropUser", "ada")
+    exit_status, output = run_region_restore(cluster, archive.url, successor.key_path, HOME, "--with-users")
+    assert_promise(not admin.command("usersInfo", "ada")["users"], "the restore has created the dropped user")
+    hint = re.search(r"--at (\S+)", output)
+    assert exit_status == 1 and hint, output
+    successor.restore_region(archive, "--with-users", "--at", hint[1])
+    assert admin.command("usersInfo", "ada")["users"]

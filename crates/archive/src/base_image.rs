@@ -100,6 +100,12 @@ impl<'a> BaseWriter<'a> {
         add_part(self, first_part, 0, part_count)
     }
 
+    /// Records that the database of `stream` comes from an archive.
+    pub fn add_restore_marker(&mut self, stream: StreamId, descriptor: &Descriptor) {
+        let path = StreamPath::new(&self.bucket.master_key, &descriptor.name, self.log, stream);
+        self.objects.push((path.build_path(StreamObject::RestoreMarker), Bytes::new()));
+    }
+
     /// Must follow the last `add_image`.
     pub fn upload_batch(&mut self) -> Result {
         let size_bytes = std::mem::take(&mut self.size_bytes);

@@ -115,6 +115,11 @@ impl Stream {
         }
     }
 
+    /// Returns whether a restore is known to have created the stream's database.
+    pub fn is_restored(&self) -> bool {
+        self.descriptor.origin == Origin::Switched || self.objects.0.contains(&StreamObject::RestoreMarker)
+    }
+
     fn is_predecessor_of(&self, other: &Self) -> bool {
         self.descriptor.database == other.descriptor.database
             && self.path.stream.epoch + 1 == other.path.stream.epoch

@@ -13,6 +13,7 @@
 //! logs/LOG/LEVEL/SEQUENCE                  level 0 is a segment, and higher levels are merged indexes (`segment`)
 //! databases/HA/HASH/STREAM.key             `Option<Descriptor>`; `None` after an erasure
 //! databases/HA/HASH/STREAM.published       no bytes; the key had been uploaded; since cluster version 5
+//! databases/HA/HASH/STREAM.restored        no bytes; the database was restored before the stream; since cluster version 5
 //! databases/HA/HASH/STREAM.end-TIME        `EndReason`
 //! databases/HA/HASH/STREAM.last-TIME       a second copy of the end, since cluster version 5
 //! databases/HA/HASH/STREAM.base-TIME-PART  a part of a base image (`base_image`)
@@ -124,6 +125,7 @@ pub(crate) struct StreamPath {
 pub(crate) enum StreamObject {
     Key,
     KeyReceipt,
+    RestoreMarker,
     End(CommitTime),
     EndCopy(CommitTime),
     Base(CommitTime, u64),
@@ -139,6 +141,7 @@ impl StreamPath {
         let suffix = match object {
             StreamObject::Key => "key".to_owned(),
             StreamObject::KeyReceipt => "published".to_owned(),
+            StreamObject::RestoreMarker => "restored".to_owned(),
             StreamObject::End(time) => format!("end-{:x}", time.0),
             StreamObject::EndCopy(time) => format!("last-{:x}", time.0),
             StreamObject::BaseReceipt(time) => format!("receipt-{:x}", time.0),
@@ -155,6 +158,7 @@ impl StreamPath {
         let object = match Vec::from_iter(suffix.split('-'))[..] {
             ["key"] => StreamObject::Key,
             ["published"] => StreamObject::KeyReceipt,
+            ["restored"] => StreamObject::RestoreMarker,
             ["end", time] => StreamObject::End(CommitTime(parse_number(time)?)),
             ["last", time] => StreamObject::EndCopy(CommitTime(parse_number(time)?)),
             ["receipt", time] => StreamObject::BaseReceipt(CommitTime(parse_number(time)?)),

@@ -4,7 +4,7 @@ use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::error::{ArchiveError, Result};
 use crate::history::{History, Stream, format_time, read_streams};
 use crate::layout::{
-    CATALOG_OBJECT, EndReason, LogHead, Origin, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_database_path,
+    CATALOG_OBJECT, EndReason, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_database_path,
     build_partition_path,
 };
 use crate::object_store::{Bucket, ObjectStoreFactory};
@@ -160,6 +160,16 @@ impl RegionReader {
         catalogs.into_iter().map(|(_, catalog)| catalog).collect()
     }
 
+    /// If the first of `list_catalogs` is that of another cluster, although the target also archives here, returns a time up
+    /// to which the archive has all commits of that cluster.
+    pub fn find_predecessor_time_ms(&self) -> Option<i64> {
+        let has_other_catalog = self.catalogs.iter().any(|(log, _)| !self.is_target_log(*log));
+        let other_heads =
+            self.heads.iter().filter(|(log, _)| !self.is_target_log(**log) && !self.closed_logs.contains(log));
+        let time_ms = other_heads.map(|(_, head)| head.watermark.to_unix_ms() - 1).min();
+        time_ms.filter(|_| has_other_catalog && self.heads.keys().any(|log| self.is_target_log(*log)))
+    }
+
     /// Returns the newest copy of the target's own catalog.
     pub fn find_target_catalog(&self) -> Option<&CatalogBackup> {
         self.catalogs.iter().find(|(log, _)| self.is_target_log(*log)).map(|(_, catalog)| catalog)
@@ -222,15 +232,8 @@ impl RegionReader {
     fn describe_hidden_database(&self, history: &History, point: RestorePoint) -> Option<String> {
         let (lost, later_streams) = self.find_lost_stream(history).filter(|_| matches!(point, RestorePoint::Latest))?;
         let (first, last) = (later_streams.first()?, later_streams.last()?);
-        let is_unrestored =
-            |stream: &Stream| self.is_target_log(stream.path.log) && stream.descriptor.origin != Origin::Switched;
-        let is_hidden = later_streams.iter().all(is_unrestored)
-            && match last.end {
-                // The caller asks a live database whether it is a restored one.
-                None if first.descriptor.database == last.descriptor.database => true,
-                None | Some((_, EndReason::Dropped)) => first.descriptor.origin == Origin::Created,
-                Some(_) => false,
-            };
+        let is_hidden = later_streams.iter().all(|stream| self.is_target_log(stream.path.log) && !stream.is_restored())
+            && matches!(last.end, None | Some((_, EndReason::Dropped)));
         let time_ms = lost.get_last_time().min(first.descriptor.start).to_unix_ms() - 1;
         is_hidden.then(|| {
             format!(

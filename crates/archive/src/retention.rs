@@ -244,6 +244,7 @@ impl ExpiryJob {
                         (is_expired || time < first_needed_base).then_some(&mut base_paths)
                     }
                     StreamObject::KeyReceipt => is_expired.then_some(&mut base_paths),
+                    StreamObject::RestoreMarker => is_expired.then_some(&mut end_paths),
                     StreamObject::Key if is_superseded => Some(&mut superseded_key_paths),
                     StreamObject::Key => is_expired.then_some(&mut key_paths),
                     StreamObject::End(_) | StreamObject::EndCopy(_) => is_expired.then_some(&mut end_paths),

@@ -70,7 +70,9 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             Value::Array(_) | Value::Regex(_) | Value::Undefined => {
                 fail!(InvalidIdField, "the '_id' value cannot be of type {}", id.get_type_name())
             }
-            _ => check_id_names(id)?,
+            _ => {
+                check_id_names(id).or_else(|error| hearthdb_document::reject_misencoded_document(id).and(Err(error)))?
+            }
         }
         let stored = if has_timestamp { self.replace_empty_timestamps(stored)? } else { stored };
         self.write_document(None, Some(&stored))?;

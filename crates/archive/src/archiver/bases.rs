@@ -8,13 +8,14 @@ use super::{ShardClock, take_output};
 use crate::base_image::{BasePosition, BaseWriter};
 use crate::crypto::Nonces;
 use crate::error::{ArchiveError, Result};
-use crate::layout::Descriptor;
+use crate::layout::{Descriptor, Origin};
 use crate::object_store::Bucket;
 use crate::state::{
     Checkpoint, END_TAG, FIRST_BASE_PERIOD, LARGE_CHANGE_PERIOD, STREAM_TAG, build_queue_prefix, build_stream_key,
     decode_value, get_key_stream, read_value, scan_page,
 };
 use bytes::Bytes;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::archive::{LogId, StreamId};
 use hearthdb_protocol::service::{LeaderContext, ProposalId};
@@ -52,6 +53,7 @@ fn upload_bases(
     nonces: &mut Nonces,
     rows: &dyn Snapshot,
     bases: &[PendingBase],
+    source_key: &[u8],
 ) -> Result<Vec<DatabaseSize>> {
     let (mut writer, mut sizes) = (BaseWriter::new(bucket, nonces, bases[0].log), Vec::new());
     for PendingBase { stream, descriptor, changed_bytes, position, snapshot, .. } in bases {
@@ -64,6 +66,12 @@ fn upload_bases(
         let size_bytes = snapshot.estimate_size_bytes(ReadMode::Blocking)?;
         let has_new_base = *changed_bytes == 0 || *changed_bytes >= size_bytes;
         if has_new_base {
+            if matches!(descriptor.origin, Origin::Existing | Origin::Moved)
+                && is_version_5_active()
+                && snapshot.get(source_key, ReadMode::Blocking)?.is_some()
+            {
+                writer.add_restore_marker(*stream, &descriptor);
+            }
             writer.add_image(*stream, &descriptor, *position, Some(&**snapshot))?;
         }
         sizes.push(DatabaseSize { stream: *stream, size_bytes, has_new_base });
@@ -170,10 +178,11 @@ impl BaseUploader {
     ) {
         let log = spool.get_log().expect("the bases belong to the log");
         let (rows, mut nonces) = (context.get_snapshot(log.rows), Nonces::generate(context));
+        let source_key = spool.format.source_key;
         let job = spool.spawn_job(context, log, move |bucket| {
             let result = bucket.and_then(|bucket| {
                 bucket.prepare_manifest(&mut nonces)?;
-                upload_bases(&bucket, &mut nonces, &*rows, &bases)
+                upload_bases(&bucket, &mut nonces, &*rows, &bases, source_key)
             });
             (bases, result)
         });

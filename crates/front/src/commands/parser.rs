@@ -11,7 +11,10 @@ use crate::connection::wire::{
 use bson::raw::{RawDocument, RawDocumentBuf};
 use bson::spec::BinarySubtype;
 use bson::{Binary, rawdoc};
-use hearthdb_document::{CommandError, Document, Element, ErrorCode, MAX_COMMAND_DEPTH, Value, to_text, validate_bson};
+use hearthdb_document::{
+    CommandError, Document, Element, ErrorCode, MAX_COMMAND_DEPTH, Value, replace_misencoded_document, to_text,
+    validate_bson,
+};
 use hearthdb_query::format_command_comment;
 use std::sync::Arc;
 
@@ -284,9 +287,15 @@ fn append_sequence(body: &mut Vec<u8>, sequence: &DocumentSequence<'_>) -> Resul
         let document;
         (document, rest) = split_length_prefixed(rest)?;
         // The command and the array enclose the document.
-        validate_bson(document, MAX_COMMAND_DEPTH - 2)?;
+        let replacement = match validate_bson(document, MAX_COMMAND_DEPTH - 2) {
+            Ok(()) => None,
+            Err(error) if sequence.field_name == "documents" => {
+                Some(replace_misencoded_document(document, MAX_COMMAND_DEPTH - 2).ok_or(error)?)
+            }
+            Err(error) => return Err(error),
+        };
         append_element_header(body, bson::spec::ElementType::EmbeddedDocument, itoa::Buffer::new().format(index));
-        body.extend_from_slice(document);
+        body.extend_from_slice(replacement.as_ref().map_or(document, |value| value.as_document().as_bytes()));
         index += 1;
     }
     finish_document(body, array_offset);
