@@ -1,9 +1,11 @@
 //! The archive's object stores: S3-compatible servers and directories, through the `object_store` crate.
 
+mod circuit_breaker;
 mod partial_uploads;
 mod s3_bucket;
 
 use bytes::Bytes;
+use circuit_breaker::CircuitBreaker;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hearthdb_archive::{ArchiveError, ObjectStoreFactory, PartialUpload, PutMode, ReadRequest};
 use hearthdb_protocol::archive::validate_url;
@@ -83,7 +85,8 @@ impl ObjectStoreFactory for ObjectStorage {
                 *open.network_runtime.insert(runtime)
             }
         };
-        let store = Arc::new(BlockingStore { client, backend, prefix, runtime });
+        let store =
+            Arc::new(BlockingStore { client, backend, prefix, runtime, circuit_breaker: CircuitBreaker::default() });
         open.stores.insert(key, store.clone());
         Ok(store)
     }
@@ -162,6 +165,7 @@ struct BlockingStore {
     prefix: Path,
     client: Mutex<Arc<Client>>,
     runtime: &'static Runtime,
+    circuit_breaker: CircuitBreaker,
 }
 
 impl BlockingStore {
@@ -178,10 +182,15 @@ impl BlockingStore {
 
     /// Repeats `call` once if its failure has revealed the bucket's region.
     fn run_call<T>(&self, call: impl AsyncFn(&Client) -> object_store::Result<T>) -> Result<T> {
+        self.circuit_breaker.admit_call()?;
+        let run_attempt = |client: &Arc<Client>| {
+            let result = self.runtime.block_on(call(client));
+            result.inspect_err(|error| self.circuit_breaker.record_error(error, client.clone(), self.runtime))
+        };
         let client = self.get_client()?;
-        self.runtime.block_on(call(&client)).or_else(|error| match self.get_client()? {
+        run_attempt(&client).or_else(|error| match self.get_client()? {
             current if current.s3_region == client.s3_region => Err(convert_error(error)),
-            current => self.runtime.block_on(call(&current)).map_err(convert_error),
+            current => run_attempt(&current).map_err(convert_error),
         })
     }
 }

@@ -12,5 +12,9 @@ that restores the lost one. Rejected: restoring it without that, because the new
 
 **Test.** `tests/archive/test_successor_clusters.py::test_region_restore_reports_a_name_that_was_created_again`.
 
-**Cost.** A name that was created again on purpose fails in each later region restore that finds it live or dropped. A dropped one is still
-omitted if it was older than the archive's setup, because the archive does not show whether that was a restored one.
+**Cost.** A name that was created again on purpose fails in each later region restore that finds it live or dropped.
+
+**Second fix.** A dropped one was still omitted if it was older than the archive's setup or had arrived by a move, because the archive did not show
+whether it was a restored one. The base image of such a stream now comes with the empty object `restored` if the database has the row of its source, and a
+name without that proof fails. `test_region_restore_reports_a_name_that_was_created_before_the_archive` shows it. A database that was
+restored from a file before the setup, or dropped before its first base image, also fails.

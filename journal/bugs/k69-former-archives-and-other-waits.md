@@ -16,8 +16,14 @@ unreachable target. The last now shows in `storage_erasure_lag_seconds`, and the
 
 **Cost.** One catalog query per erasure, and up to 30 s for a former server that does not respond.
 
-**Why a former archive still does not expire.** The manual of 0.4.0 says of a stopped or replaced archive that its objects "neither expire nor are erased",
-and that `restore --archive` reads them. Stopping is therefore the released way to keep a backup beyond the retention, and the upgrade steps name it as the way
-to keep a removed region's. Every variant deletes something that such a program relies on: whole logs one retention after the stop, or only the databases
-that were dropped before it, which `--at` restores. The cluster cannot tell that program from one that wants the deletion, and a deleted backup cannot be
-recovered, while `eraseDatabase` already removes a name from it. `test_dropped_database_leaves_a_stopped_archive` shows the behavior.
+**Why no fix makes a former archive expire.**
+1. The manual of 0.4.0 says of a stopped or replaced archive that its objects "neither expire nor are erased, and only `restore --archive` reads them"
+   (`continuous-backup.md`, "Setup"). A program that follows a released manual must keep working.
+2. Take the commands: start an archive, create a database, stop the archive, drop the database, and wait for six retentions. One program then needs the key
+   to be gone (`test_dropped_database_leaves_a_stopped_archive`). Another restores the database, as that sentence allows
+   (`test_stopped_archive_keeps_a_backup_beyond_the_retention`).
+3. The cluster has the same inputs in both until the wait ends, so it passes at most one of the tests. The same holds for a drop before the stop, with `--at`,
+   and for another URL. Expiring only the archives that are stopped after the upgrade does not help: the second program stops its own then.
+4. A new option that requests the expiry would change the first program's commands, which can already call `eraseDatabase` or delete the directory.
+
+So the choice is between the two programs. The second has the released promise, and failing it destroys a backup that may be the only one.

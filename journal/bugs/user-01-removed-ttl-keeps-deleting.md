@@ -17,3 +17,18 @@
 - **Cost:** Format 3 of the stored schema has a list of at most 256 KiB. A database that skips a version from before the finalization
   is not covered. An own TTL index ends with its declaration,
   also if it was created first.
+
+## Why no fix recognizes an index that 0.4.0 has left
+
+Two programs run under 0.4.0, with the same timing. Version 1 has no index. Version 2 fails to be adopted because of a unique index. The application then runs
+`createIndexes` with the TTL index `retention`, and version 3 again has no index. In the first program version 2 also declares `retention`, so the index should end.
+In the second it declares another index in its place, whose aborted build takes the same id, so `retention` is the database's own, and the released manual promises that it keeps deleting.
+
+1. The programs differ only in the definition of version 2.
+2. The catalog and the directories keep one `Schema { version, collections }` per name, which version 3 has replaced. A failure's record has the versions and
+   the reason, which names the unique index in both.
+3. The database never adopted version 2. In both, `createIndexes` found no such index among the adopted ones, and stored the same definition as the database's own.
+
+So the upgraded cluster has the same rows in both, and treats them alike. Old log segments, backups and archives may hold version 2, but need not exist.
+Dropping or suspending the index breaks the second program, whose expired documents would be kept and returned. Only the operator knows which one ran,
+and the upgrade step lets them say so.

@@ -11,11 +11,13 @@ from pymongo.errors import OperationFailure
 from archives import BUCKET, list_shard_states, mark_time, restore_copy, run_s3_server, wait_for_archive
 from harness import (
     assert_promise,
+    poll_until,
     require_condition,
     run_cluster,
     wait_until,
 )
 from markers import with_trigger
+from outcomes import capture_status
 from scenarios.archived_regions import HOME, NEAR_REGIONS, OTHER_REGION, UPLOAD_DELAY_S, ArchiveDirectory
 
 
@@ -87,3 +89,27 @@ def test_uploads_continue_while_the_directory_of_another_region_hangs(tmp_path: 
         home_paths = set(archives[HOME].objects.rglob("*.key"))
         admin.command("createDatabases", [f"new_{index}" for index in range(50)], region=HOME)
         wait_until(lambda: len(set(archives[HOME].objects.rglob("*.key")) - home_paths) == 50, "all keys are uploaded")
+
+
+@pytest.mark.slow
+def test_commands_stop_waiting_for_the_hanging_archive_of_another_region(tmp_path: Path) -> None:
+    """Once a request to the paused S3 server has timed out, the restore times come from the region's own archive."""
+    with (
+        run_s3_server() as server,
+        run_cluster([HOME, OTHER_REGION], NEAR_REGIONS, server.build_environment()) as cluster,
+    ):
+        admin = cluster.client.admin
+        ArchiveDirectory(tmp_path).configure_region(cluster)
+        admin.command("configureRegion", OTHER_REGION, archive={"url": f"s3://{BUCKET}"})
+        database = cluster.create_named_database()
+        database.entries.insert_one({"_id": 1})
+        at_time = mark_time()
+        wait_for_archive(database, at_time)
+        with server.pause_server():
+            has_times = poll_until(lambda: "latestRestoreTime" in admin.command("describeDatabase", database.name), 90)
+            assert_promise(has_times, "describeDatabase still waits for the other region's archive")
+            assert restore_copy(database, at_time).entries.distinct("_id") == [1]
+        wait_until(lambda: list_shard_states(cluster.client) == {"healthy"}, "the uploads resume")
+        wait_until(
+            lambda: capture_status(admin.command, "eraseDatabase", database.name) == "ok", "the erasure succeeds"
+        )

@@ -84,6 +84,8 @@ def test_region_restore_omits_the_users_of_a_former_cluster(
     for name in ("user_a", "user_b"):
         wait_for_archive(cluster.client[name], mark_time())
     wait_until(lambda: set(list_objects(archive.objects, "catalog")) - former_paths, "the users are uploaded")
+    wait_until(lambda: list_shard_states(cluster.client) == {"healthy"}, "every shard has uploaded its databases")
+    flush_archives(cluster)
 
     stores = cluster.list_nodes("store")
     cluster.kill_nodes(*(store.name for store in stores))
