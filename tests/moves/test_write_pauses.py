@@ -27,7 +27,6 @@ MOVE_DELAYS_S = (0.55, 0.45, 0.6, 0.35, 0.5, 0.2, 0.65, 0.0, 0.4)
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A move releases held transactions and then aborts them without a wait")
 @pytest.mark.cluster_settings(region_count=3)
 @pytest.mark.parametrize("attachment_bytes", [ATTACHMENT_BYTES, 10], ids=["trigger", "control"])
 def test_short_mapper_transactions_beside_a_slow_one(small_cluster: Cluster, attachment_bytes: int) -> None:
@@ -71,7 +70,6 @@ def test_short_mapper_transactions_beside_a_slow_one(small_cluster: Cluster, att
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A move during a schema's index build holds a write for over 3 s")
 @pytest.mark.cluster_settings(region_count=3)
 @pytest.mark.parametrize("has_schema_change", [True, False], ids=["trigger", "control"])
 def test_write_pause_during_a_schema_change(small_cluster: Cluster, has_schema_change: bool) -> None:

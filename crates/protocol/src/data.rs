@@ -57,7 +57,7 @@ pub struct Statement {
     pub copy_token: u64,
     /// Set for a write with a `txnNumber` from the driver.
     pub retry_identity: Option<RetryIdentity>,
-    /// How long new work has waited for its shard's leader. A new leader starts the oldest first.
+    /// How long new work has waited for its shard's leader, or for a move. A new leader starts the oldest first.
     pub wait_ms: u16,
 }
 
@@ -184,6 +184,11 @@ impl DataOperation {
         if let Self::Read { statement, .. } | Self::Write { statement, .. } | Self::Begin { statement, .. } = self {
             statement.wait_ms = statement.wait_ms.saturating_add(duration.as_millis().try_into().unwrap_or(u16::MAX));
         }
+    }
+
+    /// Returns `Statement::wait_ms`.
+    pub fn get_earlier_wait(&self) -> Duration {
+        Duration::from_millis(self.get_statement().map_or(0, |statement| statement.wait_ms.into()))
     }
 
     pub fn get_statement(&self) -> Option<&Statement> {

@@ -26,6 +26,7 @@ mod queue;
 mod source;
 mod target;
 mod unused_copy;
+mod write_pause;
 
 pub(crate) use attempt::{compute_next_epoch, create_transfer_window};
 use bytes::Bytes;
@@ -36,6 +37,7 @@ pub(crate) use queue::MoveQueue;
 pub(crate) use source::OutgoingMove;
 pub(crate) use target::IncomingMove;
 pub(crate) use unused_copy::{UnusedCopyLag, UnusedCopyWait};
+pub(crate) use write_pause::limit_optional_wait;
 
 fn list_fields(part: &TransferPart) -> impl Iterator<Item = Option<&Bytes>> {
     let changes = part.changes.iter().flat_map(|(key, value)| [Some(key), value.as_ref()]);

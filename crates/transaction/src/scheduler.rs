@@ -256,6 +256,19 @@ impl TaskScheduler {
         Some((entry.task, time_limit))
     }
 
+    /// Returns the arrival of the oldest request that may write, and that waits for neither a job nor a retry slot.
+    pub fn find_oldest_held_write(&self) -> Option<Instant> {
+        use DataOperation::{Begin, Commit, Continue, Write};
+        let is_held_write = |entry: &&Entry| {
+            matches!(entry.state, TaskState::Ready | TaskState::Waiting(_))
+                && matches!(
+                    entry.task.get_data_operation(),
+                    Some(Write { .. } | Begin { .. } | Continue { .. } | Commit { .. })
+                )
+        };
+        self.tasks.values().map(Box::as_ref).find(is_held_write).map(|entry| entry.task.progress.timer.received_at)
+    }
+
     /// Accounts for time on the worker's thread.
     pub fn charge_time(&mut self, duration: Duration) {
         self.budget.charge_time(duration, !self.is_empty() && !self.deferred.is_empty());

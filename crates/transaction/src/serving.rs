@@ -68,7 +68,7 @@ pub(crate) struct ServingCopy {
     unapplied_step: Option<ProposalId>,
     /// The writes that a running move has not sent yet.
     captured_changes: Option<CapturedChanges>,
-    /// Until then, new transactions wait for a move.
+    /// While present, new transactions wait for a move.
     drain_deadline: Option<Instant>,
     /// Whether the latest move attempt stays within the region.
     pub is_rebalancing: bool,
@@ -261,7 +261,7 @@ impl ServingCopy {
             if shard.resources.is_memory_exhausted(|| self.compute_memory_bytes(), 0, shard.now) {
                 return Ok(HandlerResult::Respond(DataResponse::Overloaded, Validity::Permanent));
             }
-            if self.is_schema_required(shard, hint)? {
+            if self.is_schema_required(shard, hint, operation, progress)? {
                 return Ok(HandlerResult::Respond(DataResponse::SchemaRequired, Validity::Permanent));
             }
             if let Some(response) = self.wait_for_expiry(shard, operation, hint, progress)? {

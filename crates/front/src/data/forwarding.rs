@@ -32,6 +32,10 @@ use hearthdb_protocol::worker::Context;
 use hearthdb_routing::CallOptions;
 use std::time::Duration;
 
+/// A move's target deducts the reported wait from its own. A shorter one would change nothing there but the order of
+/// admission.
+const MIN_REPORTED_WAIT: Duration = Duration::from_secs(1);
+
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 
 impl Operation {
@@ -353,6 +357,14 @@ impl FrontWorker {
         }
         let (coordinator, mut environment) = self.borrow_coordinator(context);
         let response = coordinator.inspect_response(&mut environment, &mut operation, route.home.shard, response);
+        if matches!(
+            response,
+            DataResponse::Moved(_) | DataResponse::SchemaRequired | DataResponse::SchemaUnconfirmed(_)
+        ) && let Some(wait) = operation.delivery.first_send_time.map(|time| self.now - time)
+            && wait >= MIN_REPORTED_WAIT
+        {
+            operation.action.add_wait(wait.saturating_sub(operation.action.get_earlier_wait()));
+        }
         match response {
             DataResponse::Moved(home) => {
                 self.metrics.redirects.increment(1);

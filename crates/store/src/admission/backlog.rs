@@ -29,10 +29,6 @@ pub(super) struct Backlog {
     interrupted_sessions: FxHashMap<SessionKey, Instant>,
 }
 
-fn get_wait_duration(client: &ClientRequest) -> Duration {
-    Duration::from_millis(client.request.operation.get_statement().map_or(0, |statement| statement.wait_ms.into()))
-}
-
 impl Backlog {
     pub fn get_request_count(&self) -> usize {
         self.requests.len()
@@ -43,7 +39,7 @@ impl Backlog {
     }
 
     pub fn is_delayed(client: &ClientRequest) -> bool {
-        get_wait_duration(client) >= MIN_DELAYED_WAIT
+        client.request.operation.get_earlier_wait() >= MIN_DELAYED_WAIT
     }
 
     /// Returns whether a request that is not delayed should wait behind the backlog.
@@ -55,7 +51,7 @@ impl Backlog {
         if Self::is_delayed(&client) {
             self.ordering_end_time = now + ORDERING_DURATION;
         }
-        let start_us = now.as_micros().saturating_sub(get_wait_duration(&client).as_micros() as u64);
+        let start_us = now.as_micros().saturating_sub(client.request.operation.get_earlier_wait().as_micros() as u64);
         self.last_serial += 1;
         self.requests.insert((Instant::from_micros(start_us), self.last_serial), client);
     }

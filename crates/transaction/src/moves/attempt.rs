@@ -1,9 +1,11 @@
 //! One attempt of the source to bring the target's copy to the prepared state.
 
 use super::extend_checksum;
-use super::link_check::{LinkCheck, start_probe};
+use super::link_check::{LinkCheck, MAX_STEADY_ROUND_TRIP, start_probe};
 use super::queue::QueuePosition;
+use super::write_pause::PauseSchedule;
 use crate::resources::{Charge, MoveAccounts};
+use crate::scheduler::TaskScheduler;
 use crate::serving::{REVOCATION_REASON, ServingCopy};
 use crate::shard::{JobContinuation, Shard};
 use bytes::Bytes;
@@ -153,6 +155,7 @@ pub(super) struct Attempt {
     checksum: u32,
     failure: Option<AttemptFailure>,
     link_check: LinkCheck,
+    pause_schedule: PauseSchedule,
     accounts: MoveAccounts,
     _count: Charge,
 }
@@ -199,6 +202,7 @@ impl Attempt {
             checksum: 0,
             failure: None,
             link_check: LinkCheck::default(),
+            pause_schedule: PauseSchedule::default(),
             _count: accounts.attempts.add_charge(1),
             accounts,
         }
@@ -259,7 +263,12 @@ impl Attempt {
     }
 
     /// Sends what is due. An error ends the attempt.
-    pub fn advance(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy) -> Result<AttemptStatus, AttemptFailure> {
+    pub fn advance(
+        &mut self,
+        shard: &mut Shard<'_>,
+        copy: &mut ServingCopy,
+        scheduler: &TaskScheduler,
+    ) -> Result<AttemptStatus, AttemptFailure> {
         if let Some(failure) = self.failure.take() {
             return Err(failure);
         }
@@ -289,6 +298,16 @@ impl Attempt {
                 }
             }
             Phase::Snapshot { .. } => {}
+            Phase::Changes { .. } if copy.get_drain_deadline().is_some_and(|deadline| shard.now >= deadline) => {
+                if self.can_seal_behind_parts(copy, shard.now) {
+                    self.send_seal(shard, copy);
+                } else if self.pause_schedule.record_abandoned_drain(shard.now) {
+                    copy.end_drain();
+                    deadline = Some(shard.now + DRAIN_POLL_INTERVAL);
+                } else {
+                    return Err(AttemptFailure::NoConvergence);
+                }
+            }
             Phase::Changes { .. } if !self.unconfirmed_parts.is_empty() => {}
             &mut Phase::Changes { started_at, ref mut last_progress } => {
                 let change_bytes = copy.get_captured_changes().get_size_bytes();
@@ -300,11 +319,15 @@ impl Attempt {
                 }
                 let is_catching_up = has_shrunk || shard.now - started_at < CATCH_UP_TIMEOUT;
                 let max_seal_bytes = if is_catching_up { PART_BYTES } else { MAX_SEAL_BYTES };
+                let is_draining = copy.get_drain_deadline().is_some();
                 if change_bytes > max_seal_bytes {
                     self.send_changes(shard, copy);
-                } else if !self.link_check.check_link(shard, self.home.shard) {
+                } else if !is_draining && !self.link_check.check_link(shard, self.home.shard) {
                     // The response to its probe advances the attempt.
-                } else if copy.try_drain_for_move(shard.now) {
+                } else if (is_draining
+                    || self.pause_schedule.try_start_pause(scheduler.find_oldest_held_write(), shard.now))
+                    && copy.try_drain_for_move(shard.now)
+                {
                     self.send_seal(shard, copy);
                 } else if change_bytes > PART_BYTES {
                     self.send_changes(shard, copy);
@@ -318,11 +341,21 @@ impl Attempt {
             }
             Phase::Frozen { .. } => {}
         }
-        if let Phase::Frozen { deadline: freeze_deadline } = self.phase {
-            deadline = Some(freeze_deadline);
-        }
+        let pause_deadline = match self.phase {
+            Phase::Frozen { deadline } => Some(deadline),
+            _ => copy.get_drain_deadline(),
+        };
         self.send_heartbeat(shard);
-        Ok(AttemptStatus::Running { deadline: deadline.into_iter().chain(self.send_parts(shard)).min() })
+        let deadline = [deadline, pause_deadline, self.send_parts(shard)].into_iter().flatten().min();
+        Ok(AttemptStatus::Running { deadline })
+    }
+
+    /// Returns whether the target can be expected to store the unconfirmed parts and the seal within `FREEZE_TIMEOUT`.
+    fn can_seal_behind_parts(&self, copy: &mut ServingCopy, now: Instant) -> bool {
+        let parts = &self.unconfirmed_parts;
+        let unconfirmed_bytes: usize = parts.iter().map(|part| part.size_bytes).sum();
+        unconfirmed_bytes + copy.get_captured_changes().get_size_bytes() <= MAX_SEAL_BYTES
+            && parts.iter().all(|part| now - part.created_at < MAX_STEADY_ROUND_TRIP)
     }
 
     /// Keeps the target from deleting the copy while the attempt waits for bandwidth. The request repeats part 0
@@ -345,7 +378,7 @@ impl Attempt {
         }
     }
 
-    /// Writes freeze only after the target has confirmed every earlier part, so an unreachable target never pauses them.
+    /// A pause starts only after the target has confirmed every earlier part, so an unreachable target never causes one.
     fn send_seal(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy) {
         let changes = copy.get_captured_changes();
         let change_bytes = changes.get_size_bytes();
@@ -358,7 +391,8 @@ impl Attempt {
             Some(Box::new(TransferSeal { epoch: self.home.epoch, checksum, time, source: shard.context.get_shard() }));
         copy.freeze_writes();
         copy.set_seal_time(time);
-        self.phase = Phase::Frozen { deadline: shard.now + FREEZE_TIMEOUT };
+        let latest_start = copy.get_drain_deadline().map_or(shard.now, |deadline| deadline.min(shard.now));
+        self.phase = Phase::Frozen { deadline: latest_start + FREEZE_TIMEOUT };
         self.add_part(shard, change_bytes, part);
     }
 

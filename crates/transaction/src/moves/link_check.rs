@@ -14,7 +14,7 @@ use std::time::Duration;
 /// Half of the freeze's timeout.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Two round trips that differ by less than a tenth show distance instead of a queue, and may be this long.
-const MAX_STEADY_ROUND_TRIP: Duration = Duration::from_millis(900);
+pub(super) const MAX_STEADY_ROUND_TRIP: Duration = Duration::from_millis(900);
 /// A queue can be empty for a moment between two parts. So after a slow probe, the probes must stay fast for this long.
 const MIN_FAST_DURATION: Duration = Duration::from_millis(250);
 /// After this long the attempt freezes writes whatever the round trip.

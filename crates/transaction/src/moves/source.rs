@@ -285,7 +285,7 @@ impl Database {
             }
         };
         let is_in_use = copy.prevents_rebalancing(shard.now);
-        match if is_in_use { Err(AttemptFailure::InUse) } else { attempt.advance(shard, copy) } {
+        match if is_in_use { Err(AttemptFailure::InUse) } else { attempt.advance(shard, copy, &self.scheduler) } {
             Ok(AttemptStatus::Running { deadline }) => outgoing.deadline = deadline.unwrap_or(shard.now + POLL_TIMEOUT),
             Ok(AttemptStatus::Prepared) => {
                 let mut record = self.record.clone();

@@ -18,17 +18,29 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const REBALANCING_DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl ServingCopy {
-    /// Returns whether a move may freeze writes. Otherwise it starts the attempt's only drain.
+    /// Returns whether a move may freeze writes. Otherwise it starts a drain, unless one is running.
     pub fn try_drain_for_move(&mut self, now: Instant) -> bool {
         if self.is_rebalancing {
             if self.has_snapshots() {
                 let started_at = self.transactions.values().map(|open| open.started_at).min().unwrap_or(now);
-                self.drain_deadline.get_or_insert(started_at + REBALANCING_DRAIN_TIMEOUT);
+                self.drain_deadline.get_or_insert(now.max(started_at + REBALANCING_DRAIN_TIMEOUT));
             }
             return !self.has_snapshots();
         }
-        !self.transactions.values().any(|open| open.has_written)
-            || now >= *self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT)
+        let has_writer = self.transactions.values().any(|open| open.has_written);
+        if has_writer {
+            self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
+        }
+        !has_writer
+    }
+
+    /// At this time the attempt must freeze writes, or call `end_drain`.
+    pub fn get_drain_deadline(&self) -> Option<Instant> {
+        self.drain_deadline
+    }
+
+    pub fn end_drain(&mut self) {
+        (self.drain_deadline, self.should_resume) = (None, true);
     }
 
     /// Returns whether the running attempt must fail. A statement that started before the freeze can open a cursor after it.
@@ -57,12 +69,7 @@ impl ServingCopy {
 
     /// Blocks new work that the move or the leader transfer would lose, or would have to wait for.
     pub(super) fn wait_for_transfer(&self, shard: &Shard<'_>, operation: &DataOperation) -> Result<(), Blocked> {
-        match self.drain_deadline {
-            _ if self.is_frozen || shard.state.is_draining => Err(Blocked::Wait),
-            Some(deadline) if shard.now < deadline && matches!(operation, DataOperation::Begin { .. }) => {
-                Err(Blocked::WaitUntil(deadline))
-            }
-            _ => Ok(()),
-        }
+        let awaits_drain = self.drain_deadline.is_some() && matches!(operation, DataOperation::Begin { .. });
+        if self.is_frozen || shard.state.is_draining || awaits_drain { Err(Blocked::Wait) } else { Ok(()) }
     }
 }

@@ -15,6 +15,7 @@ use super::ServingCopy;
 use super::capacity::{adds_data_to_full_disk, is_disk_full};
 use super::statement::build_program;
 use crate::execution::{Program, ProgramKind, build_error_output};
+use crate::moves::limit_optional_wait;
 use crate::shard::Shard;
 use crate::state::record::{decode_with, encode_with_version};
 use crate::state::write_set::WriteSet;
@@ -22,7 +23,7 @@ use crate::task::{Blocked, Progress, Task, TaskKind, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::data::SchemaHint;
+use hearthdb_protocol::data::{DataOperation, SchemaHint};
 use hearthdb_protocol::lifecycle::DatabaseStatus;
 use hearthdb_protocol::message::{CallId, Response};
 use hearthdb_protocol::service::ProposalId;
@@ -266,8 +267,22 @@ impl ServingCopy {
 
     /// Returns whether the front must resend its request with the schema's definition. Starts an adoption, and waits
     /// for it, if `hint` has the definition of a newer version.
-    pub(super) fn is_schema_required(&mut self, shard: &mut Shard<'_>, hint: &SchemaHint) -> Result<bool, Blocked> {
-        let is_required = self.wait_for_adoption(shard, hint)?;
+    pub(super) fn is_schema_required(
+        &mut self,
+        shard: &mut Shard<'_>,
+        hint: &SchemaHint,
+        operation: &DataOperation,
+        progress: &Progress,
+    ) -> Result<bool, Blocked> {
+        let is_required = match self.wait_for_adoption(shard, hint) {
+            Err(Blocked::WaitUntil(deadline)) => {
+                match limit_optional_wait(deadline, operation, progress.timer.received_at) {
+                    deadline if shard.now < deadline => return Err(Blocked::WaitUntil(deadline)),
+                    _ => false,
+                }
+            }
+            result => result?,
+        };
         if !is_required {
             self.schema.has_postponed_indexes =
                 self.schema.state.as_ref().is_some_and(SchemaState::has_full_disk_failure) && is_disk_full(shard);

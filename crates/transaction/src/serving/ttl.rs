@@ -11,6 +11,7 @@
 //! - It deletes nothing while a newer version is known whose longer and removed TTLs are not stored yet.
 
 use super::ServingCopy;
+use crate::moves::limit_optional_wait;
 use crate::shard::Shard;
 use crate::state::write_set::WriteSet;
 use crate::sweep::Sweep;
@@ -180,7 +181,7 @@ impl ServingCopy {
         let wait = progress.expiry_wait.get_or_insert(ExpiryWait {
             arrival_time_ms: now_ms,
             applied_step_count: expiry.applied_step_count,
-            deadline: shard.now + MAX_EXPIRY_WAIT,
+            deadline: limit_optional_wait(shard.now + MAX_EXPIRY_WAIT, operation, progress.timer.received_at),
             awaited_change: None,
         });
         wait.arrival_time_ms = wait.arrival_time_ms.min(now_ms);

@@ -5,9 +5,11 @@ use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;
 use hearthdb_protocol::data::DataResponse;
+use hearthdb_protocol::lifecycle::LifecycleResponse;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_protocol::message::Request;
-use hearthdb_protocol::service::ShardService;
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::{ShardService, WritePressure};
+use hearthdb_protocol::transfer::TransferRequest;
 use std::time::Duration;
 
 /// Returns the source and the target of a move that has copied the snapshot, while a transaction has written.
@@ -95,4 +97,86 @@ fn count_a_transaction_as_old_one_second_after_its_first_write() {
     assert!(!shard.service.has_only_old_transactions());
     shard.advance_time(Duration::from_millis(3));
     assert!(shard.service.has_only_old_transactions() && !shard.service.is_drained());
+}
+
+/// Returns the transfers that the source has sent since the last call.
+fn take_transfers(source: &mut TestShard) -> Vec<(CallId, TransferRequest)> {
+    let calls = source.context.calls.drain(..);
+    calls
+        .filter_map(|(call, request)| if let Request::Transfer(part) = request { Some((call, part)) } else { None })
+        .collect()
+}
+
+fn has_seal(transfers: &[(CallId, TransferRequest)]) -> bool {
+    transfers.iter().any(|(_, transfer)| transfer.part.seal.is_some())
+}
+
+fn deliver_transfers(source: &mut TestShard, target: &mut TestShard, transfers: Vec<(CallId, TransferRequest)>) {
+    for (call, transfer) in transfers {
+        let caller = target.send_request(Request::Transfer(transfer));
+        target.run_until_idle();
+        deliver_response(source, (call, target.context.responses[&caller].0.clone()));
+    }
+}
+
+/// Makes the draining source send a round of changes.
+fn start_round(source: &mut TestShard) {
+    let insert = build_insert([doc! {"_id": 100, "text": "x".repeat(300_000)}]);
+    assert_eq!(get_error_code(&Session::new(3).run_write(source, &insert)), None);
+    source.advance_time(Duration::from_millis(2));
+}
+
+#[test]
+fn freeze_at_the_end_of_the_drain_behind_an_unconfirmed_round() {
+    let (source, target) = &mut start_move_beside_writer(&mut Session::new(1));
+    let begin = source.send_operation(Session::new(2).build_begin(&build_increment(1)));
+    source.advance_time(Duration::from_millis(900));
+    start_round(source);
+    source.advance_time(Duration::from_millis(100));
+    let transfers = take_transfers(source);
+    assert!(transfers.len() > 1 && has_seal(&transfers) && source.get_response(begin).is_none());
+    deliver_transfers(source, target, transfers);
+    assert!(matches!(source.get_response(begin), Some(DataResponse::Moved(_))));
+    target.route_epoch = 2;
+    assert_eq!(decode_documents(&target.run_operation(build_read(&build_find(doc! {"_id": 100})))).len(), 1);
+}
+
+#[test]
+fn drain_again_after_a_round_that_outlasts_the_drain() {
+    let (source, target) = &mut start_move_beside_writer(&mut Session::new(1));
+    let mut session = Session::new(2);
+    let begin = source.send_operation(session.build_begin(&build_increment(1)));
+    start_round(source);
+    source.advance_time(Duration::from_millis(1000));
+    session.accept_response(source.get_response(begin).expect("the drain has ended"));
+    let transfers = take_transfers(source);
+    assert!(!has_seal(&transfers));
+    deliver_transfers(source, target, transfers);
+    // The slow round has started a check of the link.
+    let (probe, _) = source.context.calls.pop_front().unwrap();
+    deliver_response(source, (probe, Response::Lifecycle(LifecycleResponse::NotHere)));
+    source.advance_time(Duration::from_millis(1990));
+    assert_eq!(session.commit_transaction(source), None);
+    source.advance_time(Duration::from_millis(20));
+    finish_move(source, target);
+    assert_eq!(read_count(target, 1), 1);
+}
+
+#[test]
+fn start_no_pause_while_a_throttled_store_holds_a_write() {
+    for (throttled_ms, is_write_applied) in [(2900, true), (3100, false)] {
+        let (source, target) = (&mut create_habits(Limits::default(), 1), &mut TestShard::new(2, Limits::default()));
+        source.context.pressure = WritePressure::Overloaded;
+        let write = source.send_operation(Session::new(1).build_write(&build_increment(0), Default::default()));
+        source.advance_time(Duration::from_millis(300));
+        start_move(source, target, 1);
+        let transfers = take_transfers(source);
+        deliver_transfers(source, target, transfers);
+        source.advance_time(Duration::from_millis(throttled_ms));
+        source.context.pressure = WritePressure::None;
+        source.advance_time(Duration::from_millis(20));
+        assert_eq!(source.get_response(write).is_some(), is_write_applied, "throttled_ms={throttled_ms}");
+        finish_move(source, target);
+        assert_eq!(read_count(target, 0), i32::from(is_write_applied));
+    }
 }

@@ -1,0 +1,59 @@
+//! Bounds all waits of a write around a move, which together must stay below `PROMISED_WRITE_PAUSE`.
+//!
+//! | Wait | Ends at the latest, from the start of the pause |
+//! | --- | --- |
+//! | For anything else at the source, such as a schema's adoption or a throttled store | Began `MAX_EARLIER_WAIT` before it |
+//! | For the transactions that have written | `DRAIN_TIMEOUT` |
+//! | For the target to store the seal | `FREEZE_TIMEOUT` later, whenever the freeze has begun |
+//! | For an adoption or for expired documents at the target | `REQUEST_DEADLINE`, from the request's first delivery |
+
+use hearthdb_base::Instant;
+use hearthdb_protocol::data::DataOperation;
+use std::time::Duration;
+
+const PROMISED_WRITE_PAUSE: Duration = Duration::from_secs(3);
+/// Leaves the rest of `PROMISED_WRITE_PAUSE` to the last round trip and the commit.
+const REQUEST_DEADLINE: Duration = Duration::from_millis(2500);
+/// Suffices for an adoption or a deletion of one step.
+const MIN_OPTIONAL_WAIT: Duration = Duration::from_millis(100);
+/// No pause starts while a write has waited for longer.
+const MAX_EARLIER_WAIT: Duration = Duration::from_millis(250);
+/// A database whose writes are always held moves after this long, which may be what relieves it.
+const MAX_DEFERRAL: Duration = Duration::from_secs(3);
+/// Transactions start for at least this long between two drains of an attempt.
+const DRAIN_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_DRAIN_COUNT: u32 = 3;
+
+/// Limits `deadline`, the end of a wait after which `operation` runs anyway, by what that has waited before
+/// `received_at`. A request that an outage has held beyond the promise gains nothing from a shorter wait.
+pub(crate) fn limit_optional_wait(deadline: Instant, operation: &DataOperation, received_at: Instant) -> Instant {
+    let earlier_wait = operation.get_earlier_wait();
+    if earlier_wait.is_zero() || earlier_wait >= PROMISED_WRITE_PAUSE {
+        return deadline;
+    }
+    deadline.min(received_at + REQUEST_DEADLINE.saturating_sub(earlier_wait).max(MIN_OPTIONAL_WAIT))
+}
+
+/// Decides when an attempt may start to hold writes.
+#[derive(Default)]
+pub(super) struct PauseSchedule {
+    /// When a held write first deferred the next pause.
+    deferred_at: Option<Instant>,
+    next_drain_at: Instant,
+    abandoned_drain_count: u32,
+}
+
+impl PauseSchedule {
+    /// `held_since` is the arrival of the database's oldest waiting write.
+    pub fn try_start_pause(&mut self, held_since: Option<Instant>, now: Instant) -> bool {
+        let has_held_write = held_since.is_some_and(|time| now - time > MAX_EARLIER_WAIT);
+        now >= self.next_drain_at && (!has_held_write || now - *self.deferred_at.get_or_insert(now) >= MAX_DEFERRAL)
+    }
+
+    /// Records a drain that has ended without a freeze. Returns whether another may follow.
+    pub fn record_abandoned_drain(&mut self, now: Instant) -> bool {
+        (self.deferred_at, self.next_drain_at) = (None, now + DRAIN_INTERVAL);
+        self.abandoned_drain_count += 1;
+        self.abandoned_drain_count < MAX_DRAIN_COUNT
+    }
+}
