@@ -14,7 +14,6 @@ def are_leaders_settled(cluster: Cluster) -> bool:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A leader change can delay the suspension of a silent store", is_deterministic=False)
 @pytest.mark.parametrize("silence_s", [8.5, 14], ids=["trigger", "control"])
 def test_restart_after_silence_of_another_store(small_cluster: Cluster, silence_s: float) -> None:
     """A store may restart once another one has been silent for over 6 s. Each store is the silent one in turn."""

@@ -1,5 +1,6 @@
 //! Tracks since when each peer is silent, and whether its process has exited. The results affect timeouts, never safety.
 
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Instant, NodeId};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
@@ -8,8 +9,6 @@ use std::time::Duration;
 struct Peer {
     message_time: Instant,
     has_exited: bool,
-    /// Without link reports, two followers exchange no messages, so their silence shows nothing.
-    sends_link_reports: bool,
 }
 
 #[derive(Default)]
@@ -21,10 +20,6 @@ impl PeerMonitor {
     pub fn record_message(&mut self, node: NodeId, now: Instant) {
         let peer = self.peers.entry(node).or_default();
         (peer.message_time, peer.has_exited) = (now, false);
-    }
-
-    pub fn record_link_report(&mut self, node: NodeId, now: Instant) {
-        self.peers.insert(node, Peer { message_time: now, has_exited: false, sends_link_reports: true });
     }
 
     /// The transport also closes a connection that has stalled, but only after much longer than
@@ -39,7 +34,9 @@ impl PeerMonitor {
         self.peers.get(&node).is_some_and(|peer| peer.has_exited)
     }
 
+    /// Returns `None` before cluster version 5. Without its link reports, two followers exchange no messages, so their
+    /// silence shows nothing.
     pub fn get_silence_start_time(&self, node: NodeId) -> Option<Instant> {
-        self.peers.get(&node).filter(|peer| peer.sends_link_reports).map(|peer| peer.message_time)
+        self.peers.get(&node).filter(|_| is_version_5_active()).map(|peer| peer.message_time)
     }
 }

@@ -113,7 +113,7 @@ impl Replication {
     /// Records one of the reports that all members of a group exchange once per second, even without Raft messages.
     pub fn record_link_report(&mut self, context: &dyn Context, from: NodeId) {
         self.shared.update_time(context.get_time());
-        self.shared.peers.record_link_report(from, self.shared.now);
+        self.shared.peers.record_message(from, self.shared.now);
     }
 
     pub fn handle_peer_disconnected(&mut self, context: &mut dyn Context, node: NodeId) {
