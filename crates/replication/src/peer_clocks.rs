@@ -39,13 +39,20 @@ const MAX_READING_AGE: Duration = Duration::from_secs(5);
 struct PeerClock {
     offset_us: i64,
     previous_offset_us: i64,
+    latest_offset_us: i64,
     interval_start_time: Instant,
     reading_time: Instant,
 }
 
 impl PeerClock {
     fn new(offset_us: i64, now: Instant) -> Self {
-        Self { offset_us, previous_offset_us: offset_us, interval_start_time: now, reading_time: now }
+        Self {
+            offset_us,
+            previous_offset_us: offset_us,
+            latest_offset_us: offset_us,
+            interval_start_time: now,
+            reading_time: now,
+        }
     }
 
     fn get_offset_us(&self) -> i64 {
@@ -64,7 +71,8 @@ impl PeerClock {
         } else if interval_age >= filter_interval {
             *self = Self { previous_offset_us: self.offset_us, ..Self::new(offset_us, now) };
         } else {
-            (self.offset_us, self.reading_time) = (self.offset_us.max(offset_us), now);
+            (self.offset_us, self.latest_offset_us, self.reading_time) =
+                (self.offset_us.max(offset_us), offset_us, now);
         }
     }
 }
@@ -141,7 +149,9 @@ impl PeerClocks {
 
     /// Returns the confirmed time if `node` may need it, because its clock and this one disagree.
     pub fn find_time_to_relay(&self, shard: ShardId, node: NodeId, local: LocalTime) -> Option<i64> {
-        let skew_ms = self.clocks.get(&node)?.get_time_ms(local).abs_diff(local.unix_time_ms);
+        // The estimate hides for up to two `FILTER_INTERVAL` that `node` has restarted with an earlier clock.
+        let latest_ms = self.clocks.get(&node)?.latest_offset_us.saturating_add(local.monotonic_us).div_euclid(1000);
+        let skew_ms = latest_ms.abs_diff(local.unix_time_ms);
         // The receiver rounds up.
         self.get_confirmed_time_ms(shard, local).filter(|_| skew_ms > MAX_AGREED_SKEW_MS).map(|time_ms| time_ms - 1)
     }

@@ -151,3 +151,12 @@ fn follow_a_step_of_all_clocks() {
         assert_eq!(compute_errors_ms(&clocks, 3, 4000, error_ms), (Some(error_ms), error_ms));
     }
 }
+
+#[test]
+fn relay_the_time_at_the_first_message_after_a_restart_with_an_earlier_clock() {
+    let mut clocks = PeerClocks::default();
+    receive_message(&mut clocks, 0, 0, 0);
+    assert_eq!(clocks.find_time_to_relay(SHARD, NodeId(1), read_clocks(0, 0)), None);
+    receive_message(&mut clocks, 300, 0, -5000);
+    assert_eq!(clocks.find_time_to_relay(SHARD, NodeId(1), read_clocks(300, 0)), Some(START_MS + 299));
+}
