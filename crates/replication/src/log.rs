@@ -549,6 +549,14 @@ impl SharedLog {
         self.held_frames.keys().next().copied()
     }
 
+    /// Returns the size of the log from the first frame that a running transfer holds.
+    pub fn count_transfer_bytes(&self, config: &ReplicationConfig, now: Instant) -> u64 {
+        let held = self.held_frames.iter().find(|(_, (_, last_time))| now - *last_time < config.election_timeout);
+        let Some((&frame, _)) = held else { return 0 };
+        let held_segments = self.segments.iter().rev().take_while(|segment| segment.get_end_frame() > frame);
+        held_segments.map(|segment| segment.get_used_bytes()).sum()
+    }
+
     /// Returns the last frame of the oldest segment, unless that segment receives the writes.
     pub fn get_truncation_frame(&self) -> Option<FrameNumber> {
         self.segments.get(1).map(|segment| segment.first_frame - 1)

@@ -35,6 +35,8 @@ pub struct SharedGroupState {
     pub log: SharedLog,
     /// The first frame of the oldest segment if that has exceeded `max_log_age`, and since when.
     pub overdue_frame: Option<(FrameNumber, Instant)>,
+    /// The most log that has followed the snapshot of a running transfer, since no follower was last being rebuilt.
+    pub transfer_log_bytes: u64,
     pub erasure_lag_gauge: metrics::Gauge,
     pub outbox: Outbox,
     pub peers: PeerMonitor,
@@ -78,6 +80,7 @@ impl SharedGroupState {
             incarnation: Incarnation(context.generate_random()),
             group_cache_bytes: config.max_in_flight_bytes / 4,
             overdue_frame: None,
+            transfer_log_bytes: 0,
             erasure_lag_gauge: metrics::gauge!(
                 "hearthdb_storage_erasure_lag_seconds", "directory" => config.log_directory.clone()
             ),

@@ -11,6 +11,7 @@ use crate::Replication;
 use crate::group::Groups;
 use crate::shared_state::SharedGroupState;
 use hearthdb_base::ShardId;
+use hearthdb_protocol::replication::DiskSpace;
 use std::time::Duration;
 
 /// How much more log is retained for a follower whose rebuild is in progress, since truncation would restart it.
@@ -24,6 +25,18 @@ impl Replication {
             self.shared.log.hold_frame(frame, self.shared.now);
         }
     }
+}
+
+/// The log that is written during a snapshot's transfer does not count against the retention, until the catch-up that
+/// follows has ended. Otherwise a transfer that is long enough would always be followed by another.
+/// Returns whether a transfer is running, which every member of its group must be able to continue as the leader.
+fn update_transfer_log_bytes(shared: &mut SharedGroupState, groups: &Groups) -> bool {
+    let running_bytes = shared.log.count_transfer_bytes(&shared.config, shared.now);
+    let is_rebuilding = running_bytes > 0 || groups.values().any(|group| group.is_rebuilding_follower(shared));
+    let has_space = shared.get_disk_health().space == DiskSpace::Available;
+    shared.transfer_log_bytes =
+        if is_rebuilding && has_space { shared.transfer_log_bytes.max(running_bytes) } else { 0 };
+    running_bytes > 0 && has_space
 }
 
 pub fn truncate_log(shared: &mut SharedGroupState, groups: &mut Groups) {
@@ -43,14 +56,17 @@ pub fn truncate_log(shared: &mut SharedGroupState, groups: &mut Groups) {
 
     let retained_bytes = if shared.log.is_disk_full() { 0 } else { shared.config.max_retained_log_bytes };
     let lagging_frame = shared.log.find_expired_frame(retained_bytes);
-    let rebuilding_frame = shared.log.find_expired_frame(retained_bytes.saturating_mul(REBUILD_RETENTION_FACTOR));
     let held_frame = shared.log.find_first_held_frame(&shared.config, shared.now);
+    let has_transfer = update_transfer_log_bytes(shared, groups);
+    let rebuilding_bytes = retained_bytes.saturating_mul(REBUILD_RETENTION_FACTOR);
+    let rebuilding_frame = shared.log.find_expired_frame(rebuilding_bytes.saturating_add(shared.transfer_log_bytes));
     // A snapshot in place of the rest of a catch-up would be followed by a longer one, because no commit waits for it.
     let catch_up_frames = groups.values().filter_map(|group| group.find_catch_up_frame(shared));
     let unheld_frame = catch_up_frames.chain(held_frame).fold(aged_frame, |unheld, held| unheld.min(held - 1));
     while let Some(frame) = shared.log.get_truncation_frame() {
         let is_obsolete = groups.values().all(|group| {
-            let expired_frame = if group.is_rebuilding_follower(shared) { rebuilding_frame } else { lagging_frame };
+            let is_rebuilding = (has_transfer && held_frame <= Some(frame)) || group.is_rebuilding_follower(shared);
+            let expired_frame = if is_rebuilding { rebuilding_frame } else { lagging_frame };
             group.is_checkpointed(frame) && (frame <= expired_frame.max(unheld_frame) || group.is_replicated(frame))
         });
         if !is_obsolete {

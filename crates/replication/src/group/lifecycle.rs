@@ -197,7 +197,12 @@ impl Group {
 
     /// Returns whether a follower is receiving a snapshot or old entries from this leader.
     pub fn is_rebuilding_follower(&self, shared: &SharedGroupState) -> bool {
-        self.get_followers().iter().any(|progress| progress.mode != Mode::Pipeline && progress.is_reachable(shared))
+        /// In election timeouts. A pause that a snapshot's transfer survives must not release the log that follows it.
+        const MAX_SILENCE_TIMEOUT_COUNT: u32 = 16;
+        let max_silence = shared.config.election_timeout * MAX_SILENCE_TIMEOUT_COUNT;
+        self.get_followers().iter().any(|progress| {
+            progress.mode != Mode::Pipeline && progress.contact_time.is_some_and(|time| shared.now - time < max_silence)
+        })
     }
 
     /// Moves the unreplicated entries at the end of the log out of the frames up to `frame`, if they have no data.

@@ -435,3 +435,37 @@ fn restart_after_the_release_of_a_replaced_entry_that_followed_the_base() {
     cluster.advance_time(1000);
     assert_restart_keeps_the_log(&mut cluster, A);
 }
+
+#[test]
+fn keep_the_log_of_a_transfer_beyond_the_retention() {
+    let config = create_small_config();
+    // Twice the retention for a rebuild.
+    let round_count = 16 * config.max_retained_log_bytes / 64_000;
+    for has_leader_change in [false, true] {
+        let mut cluster = Cluster::with_group(33);
+        let write_round = |cluster: &mut Cluster| {
+            (0..8).for_each(|_| _ = cluster.propose_entry(A, SHARD, 8000).expect("A leads"));
+            cluster.advance_time(100);
+        };
+        // Only the snapshot that this test installs reaches C.
+        [A, B].into_iter().for_each(|node| cluster.get_node(node).is_export_failing = true);
+        cluster.kill_node(C);
+        (0..30).for_each(|_| write_round(&mut cluster));
+        cluster.start_node(C);
+        let snapshot = cluster.get_process(A).unwrap().take_snapshot(SHARD).unwrap();
+        let snapshot_index = cluster.history.get_applied_index(SHARD);
+        for _ in 0..round_count {
+            for node in [A, B] {
+                cluster.update_replication(node, |replication| replication.hold_log(SHARD, snapshot_index));
+            }
+            write_round(&mut cluster);
+        }
+        if has_leader_change {
+            cluster.update_replication(A, |replication| replication.transfer_leadership(SHARD, B).unwrap());
+            cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(B));
+        }
+        let node = cluster.get_node(C);
+        node.process.as_mut().unwrap().install_snapshot(&mut node.disk, SHARD, snapshot);
+        cluster.wait_for_convergence(SHARD);
+    }
+}

@@ -72,7 +72,7 @@ impl Process {
         disk.checkpoints.remove(&shard);
     }
 
-    fn take_snapshot(&self, shard: ShardId) -> Option<Snapshot> {
+    pub fn take_snapshot(&self, shard: ShardId) -> Option<Snapshot> {
         let metadata = self.replication.get_snapshot_metadata(shard)?;
         Some(Snapshot { metadata, checksum: self.checksums.get(&shard).copied().unwrap_or(0) })
     }
