@@ -69,6 +69,17 @@ class Benchmark:
     def load_databases(self, options: str) -> None:
         subprocess.run(self.build_command(f"load {options}"), stdout=subprocess.DEVNULL, check=True)
 
+    def search_peak_rate(self) -> int:
+        """Short steps tend to find a higher rate than a confirmed search."""
+        command = self.build_command("search --step-seconds 3 --warmup-seconds 1 --confirmations 0")
+        peak_rate: int | None = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)[
+            "peak_rate"
+        ]
+        if peak_rate is None:
+            raise SystemExit(f"no rate has a p99 of at most {LATENCY_LIMIT_MS} ms; pass --peak-rate")
+        print(f"peak_rate={peak_rate}", flush=True)
+        return peak_rate
+
     def get_rate(self) -> int:
         return int(self.arguments.peak_rate * LOAD_FRACTION)
 
@@ -452,7 +463,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     all_names = [name for layout in LAYOUTS for name in layout.scenarios]
     parser.add_argument("--scenarios", nargs="+", choices=all_names, default=all_names)
-    parser.add_argument("--peak-rate", type=int, required=True, help="the result of `hearthdb bench search`")
+    parser.add_argument(
+        "--peak-rate", type=int, help="the result of `hearthdb bench search`; by default a search of 30 s estimates it"
+    )
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--binary", default="target/release/hearthdb")
     parser.add_argument("--server-cpus", default="0-8")
@@ -474,6 +487,7 @@ def main() -> None:
         with run_cluster(arguments, layout.regions, layout.cluster_arguments) as directory:
             benchmark = Benchmark(arguments, directory)
             benchmark.load_databases(getattr(arguments, layout.load_argument_name))
+            arguments.peak_rate = arguments.peak_rate or benchmark.search_peak_rate()
             for name in names * arguments.repeats:
                 figures = layout.scenarios[name](benchmark)
                 missed_count += sum(not figure.is_goal_met() for figure in figures)

@@ -6,7 +6,9 @@ import socket
 import subprocess
 import time
 
-from harness import BINARY_PATH, wait_until
+import pytest
+
+from harness import BINARY_PATH, run_cluster, wait_until
 from journal_writers import check_entries, write_entry
 from node_status import get_unreadiness
 from region_helpers import REGION, create_databases, run_region
@@ -72,3 +74,27 @@ def test_store_that_fronts_cannot_reach_hands_over_its_leaders() -> None:
         process.wait()
         cluster.restart_node(front.name)
         wait_until(lambda: get_unreadiness(cluster, store.name) is None, "the store is ready again")
+
+
+@pytest.mark.slow
+def test_store_that_one_front_cannot_reach_hands_over_its_leaders() -> None:
+    """The store stays ready, and its leaders return once that front has exited."""
+    with run_cluster([REGION], ["--fronts", 2]) as cluster:
+        store, databases = cluster.list_nodes("store")[0], create_databases(cluster)
+        cluster.wait_for_replicas(REGION)
+        front, admin = cluster.list_nodes("front")[0], cluster.connect_client(front_index=1).admin
+
+        def is_leader() -> bool:
+            return store.name in [shard.get("leader") for shard in admin.command("describeRegion", REGION)["shards"]]
+
+        wait_until(is_leader, "the store leads a shard")
+        cluster.kill_nodes(front.name)
+        override = f"--set=peer_addresses.{store.name}={find_free_address()}"
+        process = cluster.start_process("front", "--config", get_config_path(cluster, front), override)
+        wait_until(lambda: not is_leader(), "the store has handed over its leaders", timeout_s=30)
+        client = cluster.connect_client(front_index=0)
+        for database in databases:
+            check_entries(client[database.name], [write_entry(client[database.name])])
+        assert get_unreadiness(cluster, store.name) is None
+        process.kill()
+        wait_until(is_leader, "the store leads a shard again", timeout_s=30)

@@ -85,8 +85,10 @@ pub enum StoreMessage {
     },
     /// Since cluster version 5. From a front to each worker of its region's stores that has a replica.
     FrontHeartbeat,
-    /// Since cluster version 5. The sender has just received a `FrontHeartbeat`.
-    FrontHeartbeatNotice,
+    /// Since cluster version 5. The sender has recently received a `FrontHeartbeat` from each of `fronts`.
+    FrontHeartbeatNotice {
+        fronts: Vec<NodeId>,
+    },
     /// Since cluster version 5. Goes to the other members of the sender's groups, and names those that send it no such report.
     LinkReport {
         silent_members: Vec<NodeId>,

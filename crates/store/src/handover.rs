@@ -12,6 +12,7 @@ use crate::recovery::rebuild::RebuildCoordinator;
 use crate::warm_up::WarmUps;
 use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::region_map::NodeList;
+use hearthdb_protocol::replication::ReplicaState;
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::worker::Context;
 use hearthdb_replication::GroupStatus;
@@ -51,6 +52,8 @@ const BALANCING_ATTEMPTS: [Attempt; 8] = [
 ];
 /// The longest wait for the warm-up of a successor. In a stop it counts from the start of the stop.
 pub(crate) const WARM_UP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The attempts and the warm-up of a transfer continue after its successor has lagged for less than this.
+const MAX_SUCCESSOR_LAG: Duration = Duration::from_secs(10);
 const REJECTION_INTERVAL: Duration = Duration::from_millis(500);
 const PERSISTENT_REJECTION: Duration = Duration::from_secs(3);
 const REJECTION_LIFETIME: Duration = Duration::from_millis(1200);
@@ -62,6 +65,8 @@ pub(crate) enum Condition {
     Healthy,
     /// A replica is catching up, committed entries wait to be applied, or log writes are slow.
     Lagging,
+    /// Some front reaches most of the peers, but not this worker.
+    PartlyUnreachable,
     DiskFull,
     CheckpointsStalled,
     /// No other node, or no front, has been able to connect to this one.
@@ -88,6 +93,8 @@ struct Drain {
 struct Backoff {
     start_time: Instant,
     attempt_count: usize,
+    /// When the shard last had a successor.
+    plan_time: Instant,
 }
 
 struct Rejection {
@@ -174,20 +181,25 @@ impl Handover {
     ) {
         let now = context.get_time();
         let status = host.replication.get_status(shard);
-        let Some(plan) = status.and_then(|status| self.create_plan(host, coordinator, shard, &status, target)) else {
-            self.warm_ups.cancel_pass(shard);
-            self.backoffs.remove(&shard);
+        let Some(plan) = status.as_ref().and_then(|status| self.create_plan(host, coordinator, shard, status, target))
+        else {
+            if !status.is_some_and(|status| self.is_successor_lagging(shard, &status, target, now)) {
+                self.warm_ups.cancel_pass(shard);
+                self.backoffs.remove(&shard);
+            }
             if self.drains.extract_if(.., |drain| drain.shard == shard).count() > 0 {
                 leaders.call_service(context, host, shard, |service, context| service.set_draining(context, false));
             }
             return;
         };
         let is_idle = self.drains.is_empty();
+        let backoff =
+            self.backoffs.entry(shard).or_insert(Backoff { start_time: now, attempt_count: 0, plan_time: now });
+        backoff.plan_time = now;
         if let Some(drain) = self.drains.iter_mut().find(|drain| drain.shard == shard) {
             drain.successors = plan.successors;
             return;
         }
-        let backoff = self.backoffs.entry(shard).or_insert(Backoff { start_time: now, attempt_count: 0 });
         if let Some(duration) = self.warm_ups.warm_successor(context, host, shard, plan.successors[0]) {
             // A change of the successor must not prolong a stop.
             let duration = if self.condition == Condition::Stopping { now - self.condition_time } else { duration };
@@ -206,7 +218,7 @@ impl Handover {
         let is_urgent =
             self.condition == Condition::Stopping || (host.is_corrupt(shard) && coordinator.is_corruption_recent(now));
         if is_urgent || (is_due && (plan.is_required || is_idle)) {
-            *backoff = Backoff { start_time: now, attempt_count: backoff.attempt_count + 1 };
+            *backoff = Backoff { start_time: now, attempt_count: backoff.attempt_count + 1, plan_time: now };
             let deadline = now + Duration::from_millis(attempt.drain_timeout_ms);
             tracing::info!(%shard, timeout_ms = attempt.drain_timeout_ms, "draining for a leader transfer");
             self.drains.push(Drain { shard, successors: plan.successors, deadline, aborts: attempt.aborts });
@@ -252,6 +264,16 @@ impl Handover {
         self.warm_ups.cancel_pass(shard);
     }
 
+    /// Returns whether the leader of `target` could take `shard` until recently, and has kept running with its working sets.
+    fn is_successor_lagging(&self, shard: ShardId, status: &GroupStatus, target: &[NodeId], now: Instant) -> bool {
+        let successor = status.followers.iter().find(|follower| target.first() == Some(&follower.node));
+        self.condition != Condition::Stopping
+            && self.backoffs.get(&shard).is_some_and(|backoff| now - backoff.plan_time < MAX_SUCCESSOR_LAG)
+            && successor.is_some_and(|follower| {
+                follower.state == Some(ReplicaState::Recovered) && !self.is_peer_stopping(follower.node)
+            })
+    }
+
     fn create_plan(
         &self,
         host: &ReplicaHost,
@@ -271,7 +293,7 @@ impl Handover {
             successors.retain(|node| !self.rejections.contains_key(node));
         }
         successors.sort_by_key(|node| target.iter().position(|other| other == node).unwrap_or(usize::MAX));
-        let is_unusable = self.condition >= Condition::DiskFull || host.is_corrupt(shard);
+        let is_unusable = self.condition >= Condition::PartlyUnreachable || host.is_corrupt(shard);
         let is_replaced = !target.contains(&host.address.node) && is_target_voting(&status.membership, target);
         if !is_unusable {
             successors.retain(|node| if is_replaced { target.contains(node) } else { target.first() == Some(node) });

@@ -14,6 +14,7 @@ use crate::front_reachability::FrontReachability;
 use crate::handover::Handover;
 use crate::host::{CallOwner, JobOwner, ReplicaHost, ServiceId};
 use crate::leader::send_response;
+use crate::leader_return::LeaderReturn;
 use crate::leaders::Leaders;
 use crate::membership::advance_catalog_membership;
 use crate::placement_client::PlacementClient;
@@ -56,6 +57,8 @@ pub struct StoreWorker {
     placement_client: PlacementClient,
     handover: Handover,
     hint_loader: HintLoader,
+    /// Present until the worker is first ready.
+    leader_return: Option<LeaderReturn>,
     catalog_reachability: CatalogReachability,
     front_reachability: FrontReachability,
     rebuild_coordinator: RebuildCoordinator,
@@ -105,6 +108,7 @@ impl StoreWorker {
             placement_client: PlacementClient::new(disk, now),
             handover: Handover::default(),
             hint_loader: HintLoader::default(),
+            leader_return: Some(LeaderReturn::new(now)),
             catalog_reachability: CatalogReachability::default(),
             front_reachability: FrontReachability::default(),
             rebuild_coordinator: RebuildCoordinator::default(),
@@ -252,12 +256,12 @@ impl StoreWorker {
                 self.quorum_override.handle_message(context, host, from.node, message);
             }
             StoreMessage::FrontHeartbeat => {
-                if self.front_reachability.record_heartbeat(now) {
-                    crate::handover::send_to_voters(context, host, &StoreMessage::FrontHeartbeatNotice);
+                if let Some(fronts) = self.front_reachability.record_heartbeat(from.node, now) {
+                    crate::handover::send_to_voters(context, host, &StoreMessage::FrontHeartbeatNotice { fronts });
                 }
             }
-            StoreMessage::FrontHeartbeatNotice => {
-                self.front_reachability.record_notice(host.get_map(), host.address, now)
+            StoreMessage::FrontHeartbeatNotice { fronts } => {
+                self.front_reachability.record_notice(host.get_map(), host.address, (from.node, fronts), now)
             }
             StoreMessage::LinkReport { silent_members } => {
                 host.replication.record_link_report(context, from.node);

@@ -10,8 +10,6 @@ use std::time::Duration;
 
 /// A pause lasts this many times as long as the job before it. A job that never paused took CPU time from the workers.
 const SERVING_PAUSE_MULTIPLE: u32 = 2;
-/// Likewise for a worker that leads no data shard. It has CPU time to spare, and after a restart no working sets at all.
-const FOLLOWING_PAUSE_MULTIPLE: u32 = 1;
 /// A job that has waited for the disk or a CPU has not used that time.
 const MAX_PAUSE: Duration = Duration::from_millis(50);
 
@@ -55,7 +53,8 @@ impl HintLoader {
         let (batch, start_time) = self.running_batch.take().expect("the job has a batch");
         let now = context.get_time();
         let is_serving = host.replicas.keys().any(|shard| shard.is_data() && host.is_leader(*shard));
-        let pause_multiple = if is_serving { SERVING_PAUSE_MULTIPLE } else { FOLLOWING_PAUSE_MULTIPLE };
+        // A worker without leaders has CPU time to spare, and its peers carry its load until it is warm.
+        let pause_multiple = if is_serving { SERVING_PAUSE_MULTIPLE } else { 0 };
         self.pause_end_time = now + MAX_PAUSE.min((now - start_time) * pause_multiple);
         host.send_to_peer(context, batch.leader, StoreMessage::WorkingSetsLoaded { shard: batch.shard });
     }

@@ -61,6 +61,7 @@ impl StoreWorker {
             shutdown.last_drain_time.get_or_insert(now);
         }
         self.host.update_disk_health(now);
+        self.front_reachability.handle_tick(now);
         let condition = self.get_condition(context);
         let host = &mut self.host;
         host.engine.set_unix_time_ms(context.get_unix_time_ms());
@@ -101,6 +102,9 @@ impl StoreWorker {
             self.handover.review_shard(context, host, &mut self.leaders, &self.rebuild_coordinator, shard, &target);
         }
         self.gauges.update_values(host);
+        if let Some(leader_return) = &mut self.leader_return {
+            leader_return.record_appended_bytes(host.replication.get_appended_bytes(), now);
+        }
         self.update_status(condition, now);
     }
 
@@ -113,6 +117,8 @@ impl StoreWorker {
             Condition::DiskFull
         } else if self.host.are_checkpoints_stalled {
             Condition::CheckpointsStalled
+        } else if self.front_reachability.has_missing_front() {
+            Condition::PartlyUnreachable
         } else if self.applier.has_backlog()
             || is_catching_up(&self.host)
             || self.host.replication.has_slow_interface()
@@ -145,7 +151,8 @@ impl StoreWorker {
         let is_behind = catch_up_duration
             .is_some_and(|duration| self.status != WorkerStatus::Ready || duration >= MAX_READY_CATCH_UP);
         let reason = reason.or_else(|| is_behind.then(|| "the replicas are catching up with their leaders".into()));
-        let Some(reason) = reason.or_else(|| self.explain_disk_problem()) else {
+        let reason = reason.or_else(|| self.explain_disk_problem());
+        let Some(reason) = reason.or_else(|| self.wait_for_leader_return(now)) else {
             (self.status, self.last_status_log_time) = (WorkerStatus::Ready, now);
             return;
         };
@@ -154,6 +161,22 @@ impl StoreWorker {
             self.last_status_log_time = now;
         }
         self.status = WorkerStatus::NotReady { reason };
+    }
+
+    /// Returns the reason to wait, if any. Only the first readiness waits.
+    fn wait_for_leader_return(&mut self, now: Instant) -> Option<String> {
+        let (host, leader_return) = (&self.host, self.leader_return.as_mut()?);
+        let is_led_elsewhere = |shard: &ShardId| {
+            let leader = host.get_map().get_shard(*shard).and_then(|record| record.target.first());
+            shard.is_data() && leader == Some(&host.address.node) && !host.is_leader(*shard)
+        };
+        if host.settings.node.role == NodeRole::Store
+            && !leader_return.has_finished(!host.replicas.keys().any(is_led_elsewhere), now)
+        {
+            return Some("the region is under load, and the store does not lead its shards again yet".to_owned());
+        }
+        self.leader_return = None;
+        None
     }
 
     fn explain_unreachability(&self, now: Instant) -> String {
