@@ -11,9 +11,12 @@ heartbeats but receives none is not ready, and hands over its leaders.
 
 **Rejected.** Obeying one front's report of a silent store: a front with a broken network would make healthy stores unready.
 
-**Remains.** A store that only some fronts, or only other regions, cannot reach keeps its leaders.
+**Second fix.** The notices list the fronts. A store that for 6 s misses a front which reaches a majority of it and its peers hands over its leaders. It
+stays ready, and a front that reaches only a minority moves nothing. If every store misses some front, none has a successor, and the leaders stay.
 
-**Test.** `test_store_that_fronts_cannot_reach_hands_over_its_leaders`.
+**Remains.** A store that only other regions cannot reach keeps its leaders. So does one that a front misses while a second of three stores is down.
+
+**Test.** `test_store_that_fronts_cannot_reach_hands_over_its_leaders` and `test_store_that_one_front_cannot_reach_hands_over_its_leaders`.
 
 **Cost.** Two message variants, from cluster version 5. Each worker of a store receives one small message per second from each front, and up
-to two from each peer.
+to two from each peer, with up to 10 bytes per front.

@@ -28,4 +28,4 @@ Single runs on 5 busy cores, with 64 writers of 100 kB that offer 100 MiB/s, and
 - **Also fixed.** The second step of a suspension or resumption waited for the next heartbeat if the leader's own sync came last.
 - **Cost.** A store that is slower than the load now slows the shards in which it lags to its rate, with commits of up to 500 ms. Without a catch-up, a commit
   costs two more comparisons per follower. That was not measured.
-- **Open.** No commit waits for a snapshot, so one that takes longer than 8 GiB of the worker's log is followed by another.
+- **Later.** The log also [outlasts a long snapshot](k28-copy-outlasts-the-log.md).

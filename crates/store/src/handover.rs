@@ -15,7 +15,7 @@ use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::replication::ReplicaState;
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::worker::Context;
-use hearthdb_replication::GroupStatus;
+use hearthdb_replication::{FollowerStatus, GroupStatus};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -183,10 +183,8 @@ impl Handover {
         let status = host.replication.get_status(shard);
         let Some(plan) = status.as_ref().and_then(|status| self.create_plan(host, coordinator, shard, status, target))
         else {
-            if !status.is_some_and(|status| self.is_successor_lagging(shard, &status, target, now)) {
-                self.warm_ups.cancel_pass(shard);
-                self.backoffs.remove(&shard);
-            }
+            let mut followers = status.iter().flat_map(|status| &status.followers);
+            self.suspend_transfer(shard, followers.find(|follower| target.first() == Some(&follower.node)), now);
             if self.drains.extract_if(.., |drain| drain.shard == shard).count() > 0 {
                 leaders.call_service(context, host, shard, |service, context| service.set_draining(context, false));
             }
@@ -264,14 +262,19 @@ impl Handover {
         self.warm_ups.cancel_pass(shard);
     }
 
-    /// Returns whether the leader of `target` could take `shard` until recently, and has kept running with its working sets.
-    fn is_successor_lagging(&self, shard: ShardId, status: &GroupStatus, target: &[NodeId], now: Instant) -> bool {
-        let successor = status.followers.iter().find(|follower| target.first() == Some(&follower.node));
-        self.condition != Condition::Stopping
+    /// Discards the progress of a transfer that has no successor now, unless `successor` only lags for a moment, and so
+    /// keeps its working sets.
+    fn suspend_transfer(&mut self, shard: ShardId, successor: Option<&FollowerStatus>, now: Instant) {
+        let is_running = |follower: &FollowerStatus| {
+            follower.state == Some(ReplicaState::Recovered) && !self.is_peer_stopping(follower.node)
+        };
+        let may_continue = self.condition != Condition::Stopping
             && self.backoffs.get(&shard).is_some_and(|backoff| now - backoff.plan_time < MAX_SUCCESSOR_LAG)
-            && successor.is_some_and(|follower| {
-                follower.state == Some(ReplicaState::Recovered) && !self.is_peer_stopping(follower.node)
-            })
+            && successor.is_some_and(is_running);
+        if !may_continue {
+            self.warm_ups.cancel_pass(shard);
+            self.backoffs.remove(&shard);
+        }
     }
 
     fn create_plan(
@@ -304,5 +307,31 @@ impl Handover {
         }
         let awaits_warm_up = is_stopping || !is_unusable;
         (!successors.is_empty()).then_some(Plan { successors, is_required: is_unusable || is_replaced, awaits_warm_up })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn continue_the_attempts_of_a_transfer_after_a_short_lag() {
+        let (shard, start_time) = (ShardId { index: 2, ..ShardId::CATALOG }, Instant::default());
+        let recovered = Some(ReplicaState::Recovered);
+        for (state, lag_s, is_kept) in
+            [(recovered, 1, true), (recovered, 10, false), (Some(ReplicaState::Recovering), 1, false), (None, 1, false)]
+        {
+            let mut handover = Handover::default();
+            handover.backoffs.insert(shard, Backoff { start_time, attempt_count: 3, plan_time: start_time });
+            let successor = FollowerStatus {
+                node: NodeId(1),
+                state,
+                match_index: 0,
+                disk: Default::default(),
+                is_caught_up: false,
+            };
+            handover.suspend_transfer(shard, Some(&successor), start_time + Duration::from_secs(lag_s));
+            assert_eq!(handover.backoffs.contains_key(&shard), is_kept, "state={state:?} lag_s={lag_s}");
+        }
     }
 }
