@@ -33,7 +33,7 @@ READY_TIMEOUT_S = 120
 MOVES_PER_MINUTE = 5000
 MOVE_OPTIONS = f"--moves-per-minute {MOVES_PER_MINUTE} --move-to eu-west"
 FRONT_ISOLATION_DURATION_S = 15
-ROLLING_RESTART_DURATION_S = 48
+ROLLING_RESTART_DURATION_S = 60
 DEAD_STORE_DURATION_S = 20
 # A shard suspends the replica of a store that has exited after 1.5 s.
 SUSPENSION_DELAY_S = 3
