@@ -71,10 +71,9 @@ class Benchmark:
 
     def search_peak_rate(self) -> int:
         """Short steps tend to find a higher rate than a confirmed search."""
-        command = self.build_command("search --step-seconds 3 --warmup-seconds 1 --confirmations 0")
-        peak_rate: int | None = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)[
-            "peak_rate"
-        ]
+        command = self.build_command("search --step-seconds 3 --seconds 3 --warmup-seconds 1 --confirmations 1")
+        output = subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
+        peak_rate: int | None = json.loads(output)["peak_rate"]
         if peak_rate is None:
             raise SystemExit(f"no rate has a p99 of at most {LATENCY_LIMIT_MS} ms; pass --peak-rate")
         print(f"peak_rate={peak_rate}", flush=True)
@@ -249,8 +248,12 @@ def measure_rolling_restart(benchmark: Benchmark) -> list[Figure]:
     def restart_stores() -> None:
         for store in list_stores(benchmark):
             wait_until(partial(can_stop_node, benchmark, store), f"{store['name']} can stop")
+            start_time = time.monotonic()
             stop_node(benchmark, store["name"], signal.SIGTERM)
+            stop_s = time.monotonic() - start_time
             start_node(benchmark, store)
+            if benchmark.arguments.timeline:
+                print(f"  {store['name']}: stop_s={stop_s:.1f} ready_s={time.monotonic() - start_time - stop_s:.1f}")
 
     report, restart_duration = run_restarts(benchmark, ROLLING_RESTART_DURATION_S, restart_stores)
     worst_p99 = Figure("worst_second_p99_ms", max(list_latencies_by_second(report, "p99_ms")), maximum=50)
