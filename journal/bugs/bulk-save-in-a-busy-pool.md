@@ -20,6 +20,6 @@
   driver then sends no abort.
 - **Open.** A failure that keeps the pool leaves no trace: a timeout of the pool or of another connection's socket, or a failed handshake. So the rule
   is no proof. The sound one lets no abort replace the mark, and deletes `pool_generation.rs`. It refuses every reuse after a read-only abort, which
-  release 0.4.0 permits, and has not been built.
+  release 0.4.0 permits, so it applies only to [applications with bulk saves](bulk-save-after-a-driver-timeout.md).
 - **Tests.** `test_reset_at_first_bulk_save_in_a_busy_pool`, `abort_after_unseen_close`, and the front's `open_marks`.
   `test_beanie_wait_queue_timeout_at_first_bulk_save` is an expected failure.

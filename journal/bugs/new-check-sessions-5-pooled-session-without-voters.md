@@ -22,12 +22,9 @@
   | The abort's `operationTime` names a second partition | Sound for concurrent first statements. But that partition has no notice either, and a diverted later statement has no time. |
   | No claim for drivers with one first statement | A commit could follow another front's registered abort, which is K3. |
   | All three voters, or one of them and most stores | These quorums intersect. But each claim waits for its slowest voter, and one dead store sends all claims of its partitions to all stores. |
+  | Two partitions per session, by the parity of `txnNumber` | Sound, but one client in 25 still fails every transaction, and all fronts must switch at once. |
   | A fence in the catalog or on most stores | Sound, and still the way to close this. It needs a new entry, a lease of every front, and rules for its start and end. |
 
-- **Cost.** One new session in about five still gets 133 in this outage. Behind a TCP load balancer the monitor may know another front's
-  version. The driver then keeps its pool, but selects no server until its next check, for up to 10 s. A model-run test confirmed that with
-  Motor and asynchronous PyMongo: other writes of 3 of 4 clients waited 7.4 s, against at most 0.3 s without the load balancer, and none was lost.
-  A front cannot know which process the monitor has reached. Without the error, a client can fail every transaction of the outage, so the fix stays.
-  `test_discarded_session_behind_a_load_balancer` is an expected failure.
+- **Cost.** One new session in about five still gets 133 in this outage.
 - **Tests.** `test_new_session_objects_without_directory`, whose case `node` is an expected failure. `test_mixed_bulk_write_beside_unavailable_sessions`
   guards against the failed attempt.

@@ -33,11 +33,17 @@ def test_beanie_wait_queue_timeout(small_cluster: Cluster, is_triggered: bool) -
     check_beanie_scenario(small_cluster, "wait_queue", is_triggered)
 
 
-@pytest.mark.known_issue("A timeout of the pool loses a bulk save that is the first write", is_deterministic=False)
+@pytest.mark.known_issue("A timeout of the pool loses an application's first bulk save", is_deterministic=False)
 @with_trigger
 def test_beanie_wait_queue_timeout_at_first_bulk_save(small_cluster: Cluster, is_triggered: bool) -> None:
     """The same after a read, and before a BulkWriter."""
     check_beanie_scenario(small_cluster, "queued_bulk_writer", is_triggered)
+
+
+@with_trigger
+def test_beanie_wait_queue_timeout_at_later_bulk_save(small_cluster: Cluster, is_triggered: bool) -> None:
+    """The same after an earlier transaction with a BulkWriter."""
+    check_beanie_scenario(small_cluster, "later_bulk_writer", is_triggered)
 
 
 @with_trigger

@@ -99,6 +99,14 @@ def test_next_transaction_after_a_read(small_cluster: Cluster, ending: str) -> N
     assert_promise(is_accepted == (ending == "abort"), f"{is_accepted=}")
 
 
+@pytest.mark.parametrize("scenario", ["save", "updateOne", "insertMany", "bulkSaveOfOne", "bulkSaveOfTwo"])
+def test_only_an_application_with_bulk_saves_loses_its_session_at_an_abort(
+    small_cluster: Cluster, scenario: str
+) -> None:
+    statuses = run_node_scenario("aborted_reads.js", small_cluster, small_cluster.get_uri(), scenario)
+    assert statuses == [112 if scenario.startswith("bulkSave") else "ok", "ok"]
+
+
 @with_trigger
 def test_reset_at_bulk_save_after_update_many(small_cluster: Cluster, is_triggered: bool) -> None:
     """The earlier write of the control selects its document by `_id`."""

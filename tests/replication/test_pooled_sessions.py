@@ -84,7 +84,6 @@ def test_new_session_objects_without_directory(small_cluster: Cluster, driver: s
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Behind a load balancer, error 189 makes PyMongo wait for its monitor")
 @pytest.mark.cluster_settings(region_count=3, arguments=("--stores", "7", "--set", "placement.replica_count=3"))
 @with_trigger
 def test_discarded_session_behind_a_load_balancer(small_cluster: Cluster, is_triggered: bool) -> None:

@@ -1,4 +1,4 @@
-"""The audit log cannot tell a password from the name of a user that a refused command has."""
+"""The audit log names the user of a failed command only if that is known to be no password."""
 
 import pytest
 
@@ -6,12 +6,31 @@ from audit_log import list_audit_records
 from harness import Cluster, assert_promise, generate_name, require_condition
 
 
-@pytest.mark.known_issue("A password that is the name in a refused command is in the audit log")
 @pytest.mark.parametrize("role", ["backup", "root"], ids=["trigger", "control"])
 def test_password_as_the_name_in_a_failed_command(cluster: Cluster, role: str) -> None:
     """The command fails with 13. In the control, it fails because the user does not exist."""
     user, secret = generate_name("operator"), generate_name("secret")
     cluster.create_user(user, role, "admin").admin.command("dropUser", secret, check=False)
     records = list_audit_records(cluster, user=user)
+    require_condition(records, "the command is logged")
+    assert_promise(secret not in str(records), f"the password is logged: {records}")
+
+
+def test_refused_command_names_a_known_user(cluster: Cluster) -> None:
+    user = generate_name("operator")
+    cluster.create_user(user, "backup", "admin").admin.command("dropUser", user, check=False)
+    (record,) = list_audit_records(cluster, user=user)
+    assert (record["outcome"], record["arguments"]) == ("Unauthorized", f'{{dropUser: "{user}"}}')
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A password that is the name in a command with an unknown outcome is in the audit log")
+def test_password_as_the_name_in_a_command_with_an_unknown_outcome(small_cluster: Cluster) -> None:
+    user, secret = generate_name("operator"), generate_name("secret")
+    admin = small_cluster.create_user(user, "root", "admin").admin
+    admin.command("connectionStatus")
+    small_cluster.kill_nodes(*(node.name for node in small_cluster.list_nodes("catalog")))
+    admin.command("dropUser", secret, check=False)
+    records = list_audit_records(small_cluster, user=user)
     require_condition(records, "the command is logged")
     assert_promise(secret not in str(records), f"the password is logged: {records}")

@@ -124,6 +124,18 @@ def test_fifth_diverted_later_statement_ends_the_reruns(cluster: Cluster, databa
             commit_transaction(first.client, fields)
 
 
+def test_commit_repeats_the_error_that_ends_the_reruns(cluster: Cluster, database: Database) -> None:
+    first, second = (cluster.connect_client(front_index=index)[database.name] for index in range(2))
+    fields = generate_transaction_fields()
+    for number, expected_code in enumerate([251, 251, 251, 251, 117], start=1):
+        fields["txnNumber"] = Int64(number)
+        send_command(first, build_insert(1) | fields | FIRST)
+        with expect_error(expected_code):
+            send_command(second, build_insert(2) | fields | FIRST)
+        with expect_error(expected_code):
+            commit_transaction(second.client, fields)
+
+
 @pytest.mark.parametrize("ending", ["commitTransaction", "abortTransaction"])
 def test_other_front_knows_the_outcome_of_a_transaction_without_changes(
     cluster: Cluster, database: Database, ending: str

@@ -13,15 +13,15 @@ MIN_MARKED_INCREMENT = 1 << 18
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A stream rejects the $clusterTime after 262,000 control commands")
 def test_start_at_the_cluster_time_after_many_control_commands(small_cluster: Cluster) -> None:
     database = small_cluster.create_database()
     database.create_collection("entries", changeStreamRetentionSeconds=3600)
     # The reported times have whole seconds, and must follow the start of the history.
     time.sleep(2)
     admin, names = database.client.admin, [f"user_{index}" for index in range(1000)]
-    while (hello := admin.command("hello"))["$clusterTime"]["clusterTime"].inc < MIN_MARKED_INCREMENT:
+    for _ in range(MIN_MARKED_INCREMENT // len(names) + 8):
         admin.command("createDatabases", names, region="us-east")
+    hello = admin.command("hello")
     database.entries.watch(start_at_operation_time=hello["operationTime"]).close()
     try:
         database.entries.watch(start_at_operation_time=hello["$clusterTime"]["clusterTime"]).close()

@@ -33,20 +33,20 @@ def commit_in_reverse_order(database: Database[Any], write: Callable[[ClientSess
     return None
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A contended $max is not repaired")
-@with_trigger
-def test_contended_max_commits_on_first_attempt(small_cluster: Cluster, is_triggered: bool) -> None:
-    """In the trigger, the higher score commits first. In the control, the lower one does."""
-    database = small_cluster.create_database()
+@pytest.mark.parametrize(
+    ("scores", "expected_code"), [([20, 10], None), ([10, 20], 112)], ids=["modifies", "is_exceeded"]
+)
+def test_contended_max_commits_if_it_still_modifies(
+    cluster: Cluster, scores: list[int], expected_code: int | None
+) -> None:
+    """Both replies have `nModified: 1`, which is wrong for a score that commits after a higher one."""
+    database = cluster.create_database()
     database.scores.insert_one({"_id": 1, "best": 0, "count": 0})
-    scores = [10, 20] if is_triggered else [20, 10]
 
     def write(session: ClientSession, number: int) -> None:
         database.scores.update_one({"_id": 1}, {"$max": {"best": scores[number]}}, session=session)
 
-    error_code = commit_in_reverse_order(database, write)
-    assert_promise(error_code is None, f"a transaction of one $max failed with error_code={error_code}")
+    assert commit_in_reverse_order(database, write) == expected_code
     assert database.scores.find().next()["best"] == 20
 
 

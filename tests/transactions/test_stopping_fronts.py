@@ -75,12 +75,9 @@ def test_caught_rejection_of_stopping_front(small_cluster: Cluster) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A split transaction whose callback ignores errors retries for 120 s", is_deterministic=False)
 def test_caught_rejection_of_stopping_front_control(small_cluster: Cluster) -> None:
     """The same callback stores both documents or none while both fronts run."""
     is_correct, outcome = run_transfer(small_cluster, is_front_stopped=False)
-    # The known issue excuses only the timeout, never a partial commit.
-    require_condition(is_correct or outcome == RETRY_TIMEOUT_OUTCOME, f"the transaction is atomic, but {outcome}")
     assert_promise(is_correct, outcome)
 
 

@@ -8,4 +8,5 @@ pub mod pool_generation;
 pub mod rerun_guard;
 pub mod saved_documents;
 pub mod session_mark;
+pub mod user_hashes;
 pub mod version_keys;

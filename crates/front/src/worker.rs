@@ -11,7 +11,7 @@ use crate::admission::{CONTROL_INTERVAL, FrontAdmission};
 use crate::commands::activity::ListingSchedule;
 use crate::commands::fail_point::FailPoint;
 use crate::compatibility::ended_marks::EndedMarks;
-use crate::compatibility::version_keys::VersionedCollections;
+use crate::compatibility::user_hashes::UserHashes;
 use crate::connection::Connection;
 use crate::connection::hello_stream::HelloStream;
 use crate::connection::reply::ReplyEncoder;
@@ -31,7 +31,6 @@ use crate::session::lease_revocations::LeaseRevocations;
 use crate::session::table::{SessionMap, SessionTable};
 use crate::settings::FrontSettings;
 use crate::slow_log::SlowLogLimiter;
-use bson::oid::ObjectId;
 use continuation::{Continuation, Continuations};
 use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{DatabaseId, Instant};
@@ -89,7 +88,10 @@ pub struct SharedState {
     pub(crate) fail_point: Mutex<FailPoint>,
     /// Of the latest login that has failed temporarily.
     pub(crate) login_refusal_time: Mutex<Option<Instant>>,
-    pub(crate) versioned_collections: VersionedCollections,
+    /// The names of the collections for which a user has got a version key of Mongoose, in any database.
+    pub(crate) versioned_collections: UserHashes,
+    /// The `appName`s with which a user has sent a mapper's bulk save in a transaction.
+    pub(crate) bulk_saving_applications: UserHashes,
     pub(crate) ended_marks: EndedMarks,
     redirection: Arc<Mutex<isolation::Redirection>>,
 }
@@ -118,7 +120,8 @@ impl SharedState {
             listing_schedule: ListingSchedule::default(),
             fail_point: Mutex::default(),
             login_refusal_time: Mutex::default(),
-            versioned_collections: VersionedCollections::default(),
+            versioned_collections: UserHashes::default(),
+            bulk_saving_applications: UserHashes::default(),
             ended_marks: EndedMarks::default(),
             redirection: Arc::default(),
             settings,
@@ -150,8 +153,6 @@ pub struct FrontWorker {
     pub(crate) internal_sessions: Vec<TransactionId>,
     pub(crate) connections: FxHashMap<ConnectionId, Box<Connection>>,
     pub(crate) hello_streams: FxHashMap<ConnectionId, HelloStream>,
-    /// `TopologyVersion::process_id`.
-    pub(crate) process_id: ObjectId,
     /// Connections that have had buffered input since the last maintenance.
     pub(crate) buffering_connections: FxHashSet<ConnectionId>,
     /// Connections that have buffered input and no request in progress.
@@ -194,7 +195,6 @@ impl FrontWorker {
             internal_sessions: Vec::new(),
             connections: FxHashMap::default(),
             hello_streams: FxHashMap::default(),
-            process_id: ObjectId::from_bytes(std::array::from_fn(|index| front_id.to_le_bytes()[index % 4])),
             buffering_connections: FxHashSet::default(),
             resumable_connections: Vec::new(),
             memory_waiters: Vec::new(),
@@ -206,7 +206,7 @@ impl FrontWorker {
             next_heartbeat_time: (context.get_address().worker == 0).then_some(now),
             shutdown: None,
             isolation: isolation::IsolationMonitor::new(Arc::clone(&shared.redirection)),
-            reply_encoder: ReplyEncoder::new(),
+            reply_encoder: ReplyEncoder::new(settings.region),
             metrics: FrontMetrics::new(),
             shared,
         }

@@ -37,7 +37,7 @@ class Receipt(Document):
 
 
 async def run_scenario(uri: str, database_name: str, scenario: str, is_trigger: bool) -> dict[str, object]:
-    options, uses_busy_pool = {}, scenario in ("wait_queue", "queued_bulk_writer")
+    options, uses_busy_pool = {}, scenario in ("wait_queue", "queued_bulk_writer", "later_bulk_writer")
     if uses_busy_pool:
         options = {"maxPoolSize": POOL_SIZE, "waitQueueTimeoutMS": WAIT_QUEUE_TIMEOUT_MS if is_trigger else None}
     async with AsyncMongoClient(uri, **options) as client, AsyncMongoClient(uri) as observer:
@@ -49,6 +49,15 @@ async def run_scenario(uri: str, database_name: str, scenario: str, is_trigger: 
         await Price(amount=10).insert()
         await Receipt(amount=0).insert()
         attempt_count, background_tasks = 0, []
+        if scenario == "later_bulk_writer":
+            other_order = await Order(status="open").insert()
+            other_order.status = "cancelled"
+            async with (
+                client.start_session() as session,
+                await session.start_transaction(),
+                BulkWriter(session=session) as bulk_writer,
+            ):
+                await other_order.save_changes(bulk_writer=bulk_writer)
 
         # The getMore of an idle change stream stands for any other request of the application that takes POOL_USE_MS.
         streams = []
@@ -90,7 +99,11 @@ async def run_scenario(uri: str, database_name: str, scenario: str, is_trigger: 
         async def run_attempt(session: AsyncClientSession) -> None:
             nonlocal attempt_count
             attempt_count += 1
-            callbacks = {"wait_queue": pay_beside_busy_pool, "queued_bulk_writer": pay_in_bulk_beside_busy_pool}
+            callbacks = {
+                "wait_queue": pay_beside_busy_pool,
+                "queued_bulk_writer": pay_in_bulk_beside_busy_pool,
+                "later_bulk_writer": pay_in_bulk_beside_busy_pool,
+            }
             await callbacks.get(scenario, pay_after_conflict)(session)
 
         status = "ok"
@@ -103,7 +116,7 @@ async def run_scenario(uri: str, database_name: str, scenario: str, is_trigger: 
         return {
             "status": status,
             "attempt_count": attempt_count,
-            "order_status": (await observed_database.orders.find_one())["status"],
+            "order_status": (await observed_database.orders.find_one({"_id": order.id}))["status"],
             "has_receipt": await observed_database.receipts.count_documents({}) == 2,
         }
 

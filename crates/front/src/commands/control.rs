@@ -125,7 +125,7 @@ impl FrontWorker {
             self.find_connection(&request).and_then(|connection| connection.request.as_mut()?.memory_charge.take());
         let respond: Responder = Box::new(move |worker, context, result| {
             drop(memory_charge);
-            audit_record.log_outcome(&result);
+            audit_record.log_outcome(&result, &mut worker.directory);
             let result = result.map_err(|error| match worker.find_checked_request(&request) {
                 Some(checked) => checked.add_labels(error),
                 None => error.into(),

@@ -3,6 +3,7 @@
 //! If an attempt fails before such a save succeeds, Mongoose keeps its changes pending in the document, and a rerun of the
 //! callback adds its own again. Beanie's `BulkWriter` has already marked them as saved, and a rerun omits them.
 
+use super::driver::ObjectMapper;
 use hearthdb_document::key_encoding::encode_key;
 use hearthdb_document::{Document, Value};
 use rustc_hash::FxHashSet;
@@ -71,6 +72,25 @@ pub fn iterate_returned_documents(reply: Document<'_>) -> impl Iterator<Item = V
     batch.into_iter().flat_map(Document::iter_values).chain(std::iter::once_with(move || reply.get("value")))
 }
 
+/// `BulkWriter` sends this option also if it is false, and Beanie's other updates omit it.
+fn is_from_bulk_writer(command: Document<'_>) -> bool {
+    !command.get("bypassDocumentValidation").is_missing()
+}
+
+/// Returns whether `command` updates by `_id`, and has the shape of Mongoose's `bulkSave` or Beanie's `BulkWriter`.
+pub fn is_bulk_save(mapper: ObjectMapper, command: Document<'_>) -> bool {
+    let iterate_updates = || command.get("updates").as_array().into_iter().flat_map(Document::iter_values);
+    let is_bulk_write = match mapper {
+        // Node.js 7.10 sends only a bulk write as a document sequence, which the parser appends to the command.
+        ObjectMapper::Mongoose => command.iter_elements().last().is_some_and(|element| element.name == b"updates"),
+        ObjectMapper::Beanie => is_from_bulk_writer(command),
+        ObjectMapper::Other | ObjectMapper::Django => return false,
+    };
+    let mut filters =
+        iterate_updates().take(MAX_INSPECTED_UPDATES).filter_map(|entry| entry.as_document()?.get("q").as_document());
+    (is_bulk_write || iterate_updates().nth(1).is_some()) && filters.any(|filter| !filter.get("_id").is_missing())
+}
+
 impl LoadedDocuments {
     fn record_documents<'a>(&mut self, collection_hash: u64, values: impl Iterator<Item = Value<'a>>) {
         for document in values.take(MAX_INSPECTED_DOCUMENTS - self.inspected_count).filter_map(Value::as_document) {
@@ -90,8 +110,7 @@ impl LoadedDocuments {
         let iterate_array = |name| command.get(name).as_array().into_iter().flat_map(Document::iter_values);
         self.record_documents(collection_hash, iterate_array("documents"));
         let mut changes = PendingChanges::default();
-        // `BulkWriter` sends this option also if it is false, and Beanie's other updates omit it.
-        let is_bulk_write = !command.get("bypassDocumentValidation").is_missing();
+        let is_bulk_write = is_from_bulk_writer(command);
         for entry in iterate_array("updates").take(MAX_INSPECTED_UPDATES).filter_map(Value::as_document) {
             let document_hash =
                 entry.get("q").as_document().and_then(|filter| hash_document_id(collection_hash, filter));

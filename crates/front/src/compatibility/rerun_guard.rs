@@ -6,8 +6,8 @@
 //! `operationTime`, which the session object sends with its next transaction, on any front.
 //!
 //! Mongoose and Beanie mark the changes of a bulk save as saved also if no front receives it. So their reads get an open
-//! mark, which has the same effect. A labelled error or a commit replaces it. An abort does so only if no write is in
-//! progress, and its connection shows that the driver has kept its pool since the last read.
+//! mark, which has the same effect. A labelled error or a commit replaces it. No abort does so in an application
+//! that has sent a bulk save. In others, it does if no write is in progress and the driver has kept its pool since the last read.
 //!
 //! The rerun after a labelled error is permitted, and has a mark too. With Mongoose, it is rejected at a save whose
 //! `PendingChanges` may include those of the failed attempt. With Beanie, its commit is rejected unless it has
@@ -375,7 +375,8 @@ impl RerunGuard {
         if self.has_changed_objects { forbid_rerun(failure) } else { failure }
     }
 
-    /// Returns the `operationTime`. `reply` is `None` for an error, and `connection` for a statement without a mapper's name.
+    /// Returns the `operationTime`. `reply` is `None` for an error. `connection` is `None` for a statement without a mapper's
+    /// name, and for the abort of an application that has sent a bulk save.
     pub fn record_reply(
         &mut self,
         request: SessionRequest,

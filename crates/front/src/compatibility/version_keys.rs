@@ -4,42 +4,6 @@
 
 use super::pending_changes::{hash_name, iterate_returned_documents};
 use hearthdb_document::{Document, Value};
-use hearthdb_protocol::catalog::UserId;
-use std::hash::BuildHasher;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
-
-const SLOT_COUNT: usize = 1 << 16;
-
-/// A direct-mapped cache of the collection names for which a user has got a version key, in any database.
-#[derive(Default)]
-pub struct VersionedCollections {
-    slots: OnceLock<Box<[AtomicU64]>>,
-}
-
-fn compute_key(user: UserId, collection_hash: u64) -> u64 {
-    collection_hash ^ rustc_hash::FxBuildHasher.hash_one(user)
-}
-
-impl VersionedCollections {
-    pub fn is_empty(&self) -> bool {
-        self.slots.get().is_none()
-    }
-
-    pub fn contains_collection(&self, user: UserId, collection_hash: u64) -> bool {
-        let key = compute_key(user, collection_hash);
-        self.slots.get().is_some_and(|slots| slots[key as usize % SLOT_COUNT].load(Ordering::Relaxed) == key)
-    }
-
-    pub fn insert_collection(&self, user: UserId, collection_hash: u64) {
-        // All workers read the slot, so it is written only if it changes.
-        if !self.contains_collection(user, collection_hash) {
-            let key = compute_key(user, collection_hash);
-            let slots = self.slots.get_or_init(|| (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect());
-            slots[key as usize % SLOT_COUNT].store(key, Ordering::Relaxed);
-        }
-    }
-}
 
 /// Returns whether the first document of `reply` has a version key.
 pub fn has_version_key(reply: Document<'_>) -> bool {

@@ -287,7 +287,7 @@ impl FrontWorker {
     ) {
         let rejection_record = self.prepare_rejection_record(&request, &command);
         if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
-            rejection_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
+            rejection_record.inspect(|record| record.log_outcome(&Err(failure.error.clone()), &mut self.directory));
             let failure = match (request.kind, failure.error.code) {
                 (RequestKind::RetryableWrite, ErrorCode::Unauthorized) => failure.mark_as_unwritten(),
                 _ => failure,
@@ -382,7 +382,9 @@ impl FrontWorker {
         };
         if self.defer_until_shutdown(request, user.id, &command) {
             let rejection_record = self.prepare_rejection_record(request, &command);
-            rejection_record.inspect(|record| record.log_outcome(&Err(Failure::for_shutdown(request.kind).error)));
+            rejection_record.inspect(|record| {
+                record.log_outcome(&Err(Failure::for_shutdown(request.kind).error), &mut self.directory)
+            });
             return Ok(());
         }
         // The session is advanced before any check, so that a rejected first statement leaves an aborted transaction.

@@ -26,22 +26,24 @@ use std::time::Duration;
 
 /// Bounds the rate of a stream's replies. It is the drivers' `minHeartbeatFrequencyMS`.
 const MIN_AWAIT_DURATION: Duration = Duration::from_millis(500);
+/// Equal for all fronts, so that a version is outdated also if a load balancer has sent the monitor to another front. A driver
+/// forgets the version when its monitor's connection fails, so it accepts the lower `counter` of the next process.
+const PROCESS_ID: ObjectId = ObjectId::from_bytes(*b"hearthdb-one");
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct TopologyVersion {
-    /// Equal for the workers of one process.
-    pub process_id: ObjectId,
     /// The number of times that the front has redirected.
     pub counter: i64,
 }
 
 impl TopologyVersion {
     pub fn build_document(self) -> RawDocumentBuf {
-        rawdoc! { "processId": self.process_id, "counter": self.counter }
+        rawdoc! { "processId": PROCESS_ID, "counter": self.counter }
     }
 
     fn parse(document: &RawDocument) -> Option<Self> {
-        Some(Self { process_id: document.get_object_id("processId").ok()?, counter: document.get_i64("counter").ok()? })
+        let counter = document.get_i64("counter").ok()?;
+        (document.get_object_id("processId").ok()? == PROCESS_ID).then_some(Self { counter })
     }
 }
 
@@ -107,12 +109,12 @@ impl FrontWorker {
 
     /// Returns `None` while the front redirects.
     pub(crate) fn find_topology_version(&self) -> Option<TopologyVersion> {
-        Some(TopologyVersion { process_id: self.process_id, counter: self.isolation.count_ended_redirections()? })
+        Some(TopologyVersion { counter: self.isolation.count_ended_redirections()? })
     }
 
     /// Keeps `failure` from changing the driver's pool and its description of this front.
     pub(crate) fn add_outdated_version(&self, mut failure: Failure) -> Failure {
-        let version = TopologyVersion { process_id: self.process_id, counter: -1 };
+        let version = TopologyVersion { counter: -1 };
         failure.error = failure.error.with_extra_fields(rawdoc! { "topologyVersion": version.build_document() });
         failure
     }

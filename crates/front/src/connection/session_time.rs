@@ -1,10 +1,11 @@
 //! Connects requests and replies to the `RerunGuard` of their transaction, and selects the `operationTime` of a reply.
 
+use super::Connection;
 use super::reply::{ClientRequest, is_success};
 use crate::commands::parser::{Command, SessionNumber};
 use crate::compatibility::driver::ObjectMapper;
 use crate::compatibility::omitted_saves::StatementShape;
-use crate::compatibility::pending_changes::hash_collection_name;
+use crate::compatibility::pending_changes::{hash_collection_name, hash_name, is_bulk_save};
 use crate::compatibility::rerun_guard::{Action, RerunGuard, SessionRequest};
 use crate::compatibility::session_mark::{MIN_TIME, compute_payload, convert_from_bits};
 use crate::compatibility::version_keys::{has_version_key, hash_cursor_collection, may_be_save};
@@ -18,6 +19,13 @@ use hearthdb_protocol::worker::Context;
 
 /// Covers `ShardTime::MAX_LAG_MS`, the delay of a leader's clock readings, and the difference between correct clocks.
 const CLOCK_MARGIN_MS: i64 = 250;
+
+impl Connection {
+    /// Returns the key of the connection's program in `bulk_saving_applications`.
+    fn find_application(&self) -> Option<(UserId, u64)> {
+        Some((self.get_session_user()?.id, hash_name(self.application_name.as_deref().unwrap_or_default())))
+    }
+}
 
 impl FrontWorker {
     /// Returns the time for a reply that involves no database. A client can start a change stream at it, so no later commit
@@ -71,13 +79,27 @@ impl FrontWorker {
         if !request.driver.may_hide_mongoose {
             active.saved_documents = active.session_request.inspect_statement(mapper, command).map(Box::new);
         }
-        Some(active.session_request)
+        let session_request = active.session_request;
+        if action == Action::Write
+            && !request.driver.may_hide_mongoose
+            && is_bulk_save(mapper, Document::new(command.body.as_bytes()))
+            && let Some((user, name_hash)) = connection.find_application()
+        {
+            self.shared.bulk_saving_applications.insert_hash(user, name_hash);
+        }
+        Some(session_request)
+    }
+
+    /// Returns whether the program of `request` has sent a bulk save through this front.
+    fn is_bulk_saving_application(&mut self, request: &ClientRequest) -> bool {
+        let application = self.find_connection(request).and_then(|connection| connection.find_application());
+        application.is_some_and(|(user, name_hash)| self.shared.bulk_saving_applications.contains_hash(user, name_hash))
     }
 
     /// Returns whether the write `command` belongs to a transaction, and may save a document of Mongoose.
     fn is_unnamed_save(&mut self, request: &ClientRequest, command: Document<'_>) -> bool {
         let Some((user, _)) = self.find_transaction(request) else { return false };
-        let is_versioned = self.shared.versioned_collections.contains_collection(user, hash_collection_name(command))
+        let is_versioned = self.shared.versioned_collections.contains_hash(user, hash_collection_name(command))
             || self.update_guard(request, |guard| guard.has_returned_version_key) == Some(true);
         may_be_save(command, is_versioned)
     }
@@ -228,11 +250,13 @@ impl FrontWorker {
             && let Some(user) = connection.get_session_user().map(|user| user.id)
         {
             session_request.collection_hash = hash_cursor_collection(reply).unwrap_or(session_request.collection_hash);
-            self.shared.versioned_collections.insert_collection(user, session_request.collection_hash);
+            self.shared.versioned_collections.insert_hash(user, session_request.collection_hash);
             // The guard records the loaded documents, in case a save follows.
             self.create_guard(context, request, ObjectMapper::Mongoose);
             self.update_guard(request, |guard| guard.has_returned_version_key = true);
         }
+        let reply_connection =
+            reply_connection.filter(|_| !session_request.is_abort() || !self.is_bulk_saving_application(request));
         let is_unnamed_write = request.driver.may_hide_mongoose && reply.is_some() && session_request.is_write();
         let times = (unix_time_ms, self.get_past_time_s(unix_time_ms));
         let unguarded_time =

@@ -9,6 +9,7 @@
 pub use super::statement_queue::{Wait, WaitPosition};
 
 use super::cache::{Key, SessionCache, SharedMap, SharedSession};
+use super::coordinator::{MAX_SPLIT_COUNT, build_split_failure};
 use super::lease_revocations::LeaseRevocations;
 use super::statement_queue::StatementQueue;
 use crate::commands::parser::{SessionId, SessionNumber};
@@ -119,6 +120,8 @@ pub struct Attempt {
     pub statement_counts: StatementCounts,
     /// No majority of the voters of the session's partition has responded to a claim or a verification.
     pub lacks_voters: bool,
+    /// A statement has got the error that ends the reruns of a session whose transactions keep reaching two fronts.
+    pub has_reached_split_limit: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -376,6 +379,10 @@ impl SessionTable {
         let result = update_entry(&mut self.entries, &mut self.releases, user.id, request, |session, releases| {
             if is_commit && let Some(wait) = session.poll_queue(now, position) {
                 return Some(Ok(EndAction::Wait(wait)));
+            }
+            // The callback has caught that error, and any other one of the commit would make the driver rerun it.
+            if is_commit && session.attempt.has_reached_split_limit {
+                return Some(Err(build_split_failure(MAX_SPLIT_COUNT)));
             }
             let transaction = session.transaction.as_mut()?;
             // A token with another handle comes from a run of this `txnNumber` on another front.

@@ -2,17 +2,19 @@
 
 use super::FrontWorker;
 use super::continuation::Continuation;
-use crate::commands::parser::SessionNumber;
+use crate::commands::parser::{SessionNumber, TransactionRole};
 use crate::compatibility::rerun_guard::adjust_split_failure;
 use crate::connection::reply::ClientRequest;
 use crate::data::operation::{Operation, Stage};
 use crate::failure::Failure;
 use crate::session::coordinator::{CheckState, Decision, Environment, SessionCoordinator, SessionFailure};
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::User;
+use hearthdb_protocol::catalog::{User, UserId};
 use hearthdb_protocol::worker::{ConnectionId, Context};
 use std::sync::Arc;
+use std::time::Duration;
 
+const ABORT_RETRY_DELAY: Duration = Duration::from_millis(250);
 const UNREGISTERED_ABORT_NOTE: &str =
     "; the stores have not registered the abort, so another front may still commit the transaction's other statements";
 
@@ -97,12 +99,21 @@ impl FrontWorker {
     ) {
         let active = self.find_connection(&request).and_then(|connection| connection.request.as_ref());
         let state = active.map(|active| active.checks).unwrap_or_default();
+        let checked_user = user.clone();
         self.await_session_check(
             context,
             state,
-            move |coordinator, environment, state| coordinator.check_failure(environment, state, &user, number),
+            move |coordinator, environment, state| coordinator.check_failure(environment, state, &checked_user, number),
             move |worker, context, result| {
                 let failure = match result {
+                    Err(SessionFailure::Unavailable)
+                        if worker.should_hold_failure(&request, user.id, number, &failure) =>
+                    {
+                        worker.continuations.await_time(worker.now + ABORT_RETRY_DELAY, move |worker, context| {
+                            worker.send_statement_failure(context, request, (user, number), failure);
+                        });
+                        return;
+                    }
                     Ok(false) => failure,
                     Err(SessionFailure::Rejected(split_failure))
                         if failure.error.code == ErrorCode::NoSuchTransaction =>
@@ -115,9 +126,33 @@ impl FrontWorker {
                     }
                     Ok(true) | Err(_) => adjust_split_failure(request.driver.mapper, failure),
                 };
+                if failure.error.code == ErrorCode::ConflictingOperationInProgress
+                    && !worker.sessions.may_have_committed(user.id, number)
+                {
+                    worker.sessions.update_attempt(user.id, number, |attempt| attempt.has_reached_split_limit = true);
+                }
                 worker.send_error_reply(context, &request, failure);
             },
         );
+    }
+
+    /// Returns whether `failure`, whose abort is unregistered, must wait for the transaction's timeout on another front.
+    /// The error of a first statement does not wait, because it moves the driver away from a front that is cut off.
+    fn should_hold_failure(
+        &mut self,
+        request: &ClientRequest,
+        user: UserId,
+        number: SessionNumber,
+        failure: &Failure,
+    ) -> bool {
+        let max_duration = Duration::from_millis(self.shared.settings.limits.max_transaction_duration_ms);
+        matches!(request.role, TransactionRole::Later(_))
+            && failure.error.code != ErrorCode::MaxTimeMSExpired
+            // The other front's clock may be 10% slower.
+            && self.now - request.arrival_time < max_duration + max_duration / 10
+            && self.shutdown.is_none()
+            && self.is_client_waiting(request)
+            && !self.sessions.has_transaction(user, number)
     }
 
     /// Called when the latest request of `connection` receives an error, or the connection is closed.

@@ -1,6 +1,7 @@
 //! The awaitable `hello` of a driver's monitor.
 
 use crate::fixture::*;
+use bson::oid::ObjectId;
 use bson::{Document, doc};
 use hearthdb_protocol::worker::{ConnectionId, Event, Worker, WorkerStatus};
 
@@ -52,12 +53,17 @@ fn reply_after_each_await_time_only_if_exhaust_is_allowed() {
 }
 
 #[test]
-fn reply_at_once_only_to_the_version_of_another_process() {
+fn reply_at_once_only_to_another_version() {
     let (mut front, _) = start_front();
-    for (mut other_worker, is_other_process) in [(front.start_sibling(), false), (front.start_other_front(), true)] {
-        let (monitor, version) = (front.open_connection(), connect_monitor(&mut other_worker).1.unwrap());
+    let other_front_version = connect_monitor(&mut front.start_other_front()).1.unwrap();
+    for (fields, is_other_version) in [
+        (doc! {}, false),
+        (doc! { "counter": 1_i64 }, true),
+        (doc! { "processId": ObjectId::from_bytes([1; 12]) }, true),
+    ] {
+        let (monitor, version) = (front.open_connection(), add_fields(other_front_version.clone(), fields));
         send_awaitable_hello(&mut front, monitor, &version, true);
-        assert_eq!(front.poll_reply(monitor).is_some(), is_other_process);
+        assert_eq!(front.poll_reply(monitor).is_some(), is_other_version);
     }
 }
 

@@ -18,6 +18,7 @@ use crate::connection::Login;
 use crate::connection::wire::HEADER_BYTES;
 use bson::raw::{RawBsonRef, RawDocument};
 use capacity::LogAccount;
+use hearthdb_catalog::DirectoryClient;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::archive::validate_url;
 use hearthdb_protocol::catalog::User;
@@ -66,9 +67,9 @@ const RECORD_OVERHEAD_BYTES: usize = 256;
 /// Bounds the arguments of `root`'s command that is rejected as a whole. Those of other users get one record.
 const MAX_REJECTED_ROOT_ARGUMENTS_BYTES: usize = 1 << 20;
 const OUTCOME_MESSAGE: &str = "control command";
-/// The errors after which the command may have taken effect, its user exists, or its sender has exceeded its rights.
-const OUTCOMES_WITH_USER_NAMES: [ErrorCode; 4] =
-    [ErrorCode::HostUnreachable, ErrorCode::ExceededTimeLimit, ErrorCode::IllegalOperation, ErrorCode::Unauthorized];
+/// The errors after which the command may have taken effect, or its user exists.
+const OUTCOMES_WITH_USER_NAMES: [ErrorCode; 3] =
+    [ErrorCode::HostUnreachable, ErrorCode::ExceededTimeLimit, ErrorCode::IllegalOperation];
 const USER_EXISTS_CODE: i32 = 51003;
 const MAX_STRING_CHARACTERS: usize = 256;
 /// The flags, the kind of the first section, the length of its document, and the type of the first field.
@@ -119,7 +120,7 @@ impl Arguments {
     }
 
     /// Returns `part` of `text`, with the type in place of each name of a user that `is_logged` rejects.
-    fn format_part(&self, part: Range<usize>, is_logged: impl Fn(&str) -> bool) -> String {
+    fn format_part(&self, part: Range<usize>, mut is_logged: impl FnMut(&str) -> bool) -> String {
         let (mut output, mut offset) = (String::new(), part.start);
         let names = &self.user_names[self.user_names.partition_point(|name| name.start < part.start)..];
         for name in names.iter().take_while(|name| name.end <= part.end) {
@@ -175,7 +176,7 @@ impl AuditRecord {
         }
     }
 
-    pub fn log_outcome(&self, result: &ReplyFields) {
+    pub fn log_outcome(&self, result: &ReplyFields, directory: &mut DirectoryClient) {
         self.is_running.set(false);
         self.has_outcome.set(true);
         let outcome = result.as_ref().map_or_else(|error| error.code.get_name(), |_| "ok".into());
@@ -191,6 +192,10 @@ impl AuditRecord {
         let is_logged = |name: &str| match result {
             Ok(_) => listed_names.as_ref().is_none_or(|names| names.contains(name)),
             Err(_) if self.command_name == "usersInfo" => false,
+            // A refusal starts no lookup, so only the cache can show that the name is no password.
+            Err(error) if error.code == ErrorCode::Unauthorized => {
+                directory.get_cached_user(name.trim_matches('"')).is_some()
+            }
             Err(error) => OUTCOMES_WITH_USER_NAMES.contains(&error.code) || error.code.get_number() == USER_EXISTS_CODE,
         };
         self.log_parts(OUTCOME_MESSAGE, Some(&outcome), failed_indexes, is_logged);
@@ -201,12 +206,12 @@ impl AuditRecord {
         message: &str,
         outcome: Option<&str>,
         failed_indexes: Option<Vec<usize>>,
-        is_logged: impl Fn(&str) -> bool,
+        mut is_logged: impl FnMut(&str) -> bool,
     ) {
         let all_arguments = self.arguments.borrow();
         let parts = all_arguments.split_parts();
         for (part_index, (part, item_indexes)) in parts.iter().enumerate() {
-            let arguments = all_arguments.format_part(part.clone(), &is_logged);
+            let arguments = all_arguments.format_part(part.clone(), &mut is_logged);
             let failed_items: Vec<_> =
                 failed_indexes.iter().flatten().filter(|index| item_indexes.contains(*index)).collect();
             tracing::info!(
@@ -254,11 +259,11 @@ impl FrontWorker {
     }
 
     /// Logs a control command that cannot be parsed, without its database and arguments.
-    pub(crate) fn log_parse_failure(&self, request: &ClientRequest, command_name: String, error: &CommandError) {
+    pub(crate) fn log_parse_failure(&mut self, request: &ClientRequest, command_name: String, error: &CommandError) {
         if let Some(user) = self.find_user_to_log(request)
             && let Ok(record) = AuditRecord::build_record(user, &command_name, "", Arguments::default)
         {
-            record.log_outcome(&Err(error.clone()));
+            record.log_outcome(&Err(error.clone()), &mut self.directory);
         }
     }
 
