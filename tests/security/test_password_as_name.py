@@ -28,9 +28,10 @@ def test_refused_command_names_a_known_user(cluster: Cluster) -> None:
 def test_password_as_the_name_in_a_command_with_an_unknown_outcome(small_cluster: Cluster) -> None:
     user, secret = generate_name("operator"), generate_name("secret")
     admin = small_cluster.create_user(user, "root", "admin").admin
-    admin.command("connectionStatus")
-    small_cluster.kill_nodes(*(node.name for node in small_cluster.list_nodes("catalog")))
+    admin.command("createDatabase", "user_a", region="us-east")
+    for node in small_cluster.list_nodes("catalog"):
+        small_cluster.pause_node(node.name)
     admin.command("dropUser", secret, check=False)
-    records = list_audit_records(small_cluster, user=user)
+    records = list_audit_records(small_cluster, user=user, command="dropUser")
     require_condition(records, "the command is logged")
     assert_promise(secret not in str(records), f"the password is logged: {records}")

@@ -206,7 +206,7 @@ impl FrontWorker {
             next_heartbeat_time: (context.get_address().worker == 0).then_some(now),
             shutdown: None,
             isolation: isolation::IsolationMonitor::new(Arc::clone(&shared.redirection)),
-            reply_encoder: ReplyEncoder::new(settings.region),
+            reply_encoder: ReplyEncoder::new(),
             metrics: FrontMetrics::new(),
             shared,
         }

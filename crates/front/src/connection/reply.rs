@@ -13,7 +13,7 @@ use bson::raw::{RawDocument, RawDocumentBuf, cstr};
 use bson::spec::{BinarySubtype, ElementType};
 use bson::{Binary, Timestamp, rawdoc};
 use bytes::Bytes;
-use hearthdb_base::{Instant, RegionId};
+use hearthdb_base::Instant;
 use hearthdb_catalog::DirectoryClient;
 use hearthdb_document::{Document, ErrorCode, Value};
 use hearthdb_protocol::catalog::UserId;
@@ -26,8 +26,6 @@ const UNKNOWN_COMMIT_DELAY: Duration = Duration::from_millis(250);
 /// The reply to a write reports its true outcome for this long after the request was authorized, even if the credential
 /// has been revoked since. Added to the age of the proof (8 s) it stays within the 10 s that a revocation may take.
 const WRITE_OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(1500);
-/// In the `hash` of `$clusterTime`, after the history's nonce and the catalog's position.
-const REGION_OFFSET: usize = 16;
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
 /// The BSON of `{ok: 1.0}`.
 const EMPTY_SUCCESS_REPLY: &[u8] = b"\x11\0\0\0\x01ok\0\0\0\0\0\0\0\xf0\x3f\0";
@@ -60,11 +58,10 @@ pub struct ReplyEncoder {
     catalog_position: u64,
     /// Tells `catalog_position` from a position of another cluster.
     history_nonce: u64,
-    region: RegionId,
 }
 
 impl ReplyEncoder {
-    pub fn new(region: RegionId) -> Self {
+    pub fn new() -> Self {
         let mut encoder = Self {
             buffer: Vec::new(),
             time_fields: RawDocumentBuf::new(),
@@ -72,7 +69,6 @@ impl ReplyEncoder {
             client_time_s: 0,
             catalog_position: 0,
             history_nonce: 0,
-            region,
         };
         encoder.set_cluster_time(MIN_TIME.time);
         encoder
@@ -98,7 +94,6 @@ impl ReplyEncoder {
         let time = Timestamp { time: self.unix_time_s.max(self.client_time_s), increment };
         let mut hash = [0; 20];
         hash[..16].copy_from_slice([self.history_nonce, self.catalog_position].map(u64::to_le_bytes).as_flattened());
-        hash[REGION_OFFSET..][..2].copy_from_slice(&self.region.0.to_le_bytes());
         let signature = rawdoc! { "hash": build_binary(hash), "keyId": 0_i64 };
         self.time_fields = rawdoc! { "$clusterTime": { "clusterTime": time, "signature": signature } };
     }
@@ -142,13 +137,6 @@ pub fn parse_catalog_position(cluster_time: &RawDocument, directory: &DirectoryC
     let hash = cluster_time.get_document("signature").ok()?.get_binary("hash").ok()?.bytes;
     let [nonce, position] = hash.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
     directory.iterate_history_nonces().any(|known_nonce| known_nonce == nonce).then_some(position)
-}
-
-/// Returns the region whose front has issued a client's `$clusterTime`. The fronts of release 0.4.0 name no region.
-pub fn parse_issuing_region(cluster_time: &RawDocument) -> Option<RegionId> {
-    let signature = Document::new(cluster_time.as_bytes()).get("signature").as_document()?;
-    let Value::Binary(_, hash) = signature.get("hash") else { return None };
-    Some(RegionId(u16::from_le_bytes(*hash.get(REGION_OFFSET..)?.first_chunk()?)))
 }
 
 pub fn build_binary(bytes: impl Into<Vec<u8>>) -> Binary {

@@ -2,11 +2,11 @@
 
 use super::write_deliveries::WriteDeliveries;
 use crate::commands::parser::{GenericFields, SessionId};
-use crate::connection::reply::{ClientRequest, parse_issuing_region};
+use crate::connection::reply::ClientRequest;
 use crate::fair_pool::Charge;
 use crate::session::coordinator::{CheckState, Decision};
 use crate::worker::FrontWorker;
-use hearthdb_base::{DatabaseId, Instant, RegionId};
+use hearthdb_base::{DatabaseId, Instant};
 use hearthdb_protocol::activity::RequestTrace;
 use hearthdb_protocol::catalog::{Route, User};
 use hearthdb_protocol::data::{DataOperation, DataResponse, Home, TransactionId};
@@ -66,8 +66,6 @@ pub struct Operation {
     stage: Stage,
     pub delivery: DeliveryState,
     pub checks: CheckState,
-    /// The region that has issued the `$clusterTime` of a first statement which may have a sibling.
-    pub client_region: Option<RegionId>,
     /// The cursor of a `getMore`.
     pub continued_cursor_id: Option<i64>,
     pub adds_data: bool,
@@ -96,8 +94,6 @@ impl Operation {
         action: DataOperation,
         generic: &GenericFields<'_>,
     ) -> Box<Self> {
-        let may_have_sibling = matches!(action, DataOperation::Begin { .. })
-            && !(request.driver.is_sequential || request.driver.has_single_first_statement);
         Box::new(Self {
             request,
             user,
@@ -107,7 +103,6 @@ impl Operation {
             stage: Stage::Start,
             delivery: DeliveryState::default(),
             checks: CheckState::default(),
-            client_region: generic.cluster_time.filter(|_| may_have_sibling).and_then(parse_issuing_region),
             continued_cursor_id: None,
             adds_data: false,
             dump_write: None,

@@ -12,9 +12,8 @@
 //!   with their lease.
 //! - A transaction does not commit on a request that was sent after another front of its region had responded to one of its
 //!   statements, unless that response is an error which says that the voters have not registered the abort.
-//! - A claim requires its own region, its database's home, and the region that has issued the client's `$clusterTime`. It
-//!   awaits the region that has last used its session. A client that stays in one region depends on no other; the others are
-//!   notified in the background.
+//! - A claim awaits its own region, its database's home, and the region that has last used its session. A session that
+//!   stays in one region depends on no other; the others are notified in the background.
 //! - A retryable write awaits no message here unless its outcome record names another attempt, or it is slow.
 
 pub use super::write_inquiry::build_reused_number_failure;
@@ -135,18 +134,12 @@ pub fn build_split_failure(split_count: u8) -> Failure {
     }
 }
 
-fn convert_error(error: RegistryError, registration: &Registration, own_region: RegionId) -> SessionFailure {
+fn convert_error(error: RegistryError, registration: &Registration) -> SessionFailure {
     let abort = |cause| {
         Failure::for_aborted_transaction(ErrorCode::NoSuchTransaction, format!("the transaction was aborted: {cause}"))
     };
     SessionFailure::Rejected(match error {
-        RegistryError::Unresponsive if !registration.lacks_only_client_region(own_region) => {
-            return SessionFailure::Unavailable;
-        }
-        // A reply of this region replaces the client's `$clusterTime` within about a second.
-        RegistryError::Unresponsive => abort(
-            "the client has last used a front of an unreachable region, where it may have started the transaction too",
-        ),
+        RegistryError::Unresponsive => return SessionFailure::Unavailable,
         RegistryError::Conflict if registration.split_count == 0 => abort("another of its statements has failed"),
         RegistryError::Conflict => build_split_failure(registration.split_count),
         RegistryError::Superseded => {
@@ -192,11 +185,6 @@ impl<T> SessionCoordinator<T> {
                 let mut claim =
                     Registration::new(id, self.create_owner(), SessionAction::Claim { tracks_region }, now, deadline);
                 claim.add_region(self.region, true, now);
-                // Concurrent first statements have one `$clusterTime`, so their claims meet in the region that it names.
-                let topology = environment.router.get_topology();
-                if let Some(region) = operation.client_region.filter(|region| topology.get_region(*region).is_some()) {
-                    claim.add_region(region, true, now);
-                }
                 // A client marks a statement as the first only until it has a reply, so another front has confirmed its
                 // claim shortly before the previous reply on this connection, or later.
                 let idle_duration =
@@ -530,10 +518,10 @@ impl<T> SessionCoordinator<T> {
             None => return self.await_registration(id),
             Some(Ok(())) => {}
             Some(Err(error)) => {
-                let failure = convert_error(error, registration, self.region);
-                if matches!(failure, SessionFailure::Unavailable) {
+                if error == RegistryError::Unresponsive {
                     environment.table.update_attempt(user, number, |attempt| attempt.lacks_voters = true);
                 }
+                let failure = convert_error(error, registration);
                 self.registry.remove_registration(id);
                 return Decision::Fail(failure);
             }

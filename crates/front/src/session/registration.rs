@@ -235,13 +235,6 @@ impl Registration {
         self.rounds.iter().any(|round| round.region == region && round.state == RoundState::Skipped)
     }
 
-    /// Returns whether no round has failed in the front's own region or in the database's.
-    pub fn lacks_only_client_region(&self, own_region: RegionId) -> bool {
-        let mut failed_rounds = self.rounds.iter().filter(|round| matches!(round.state, RoundState::Failed(_)));
-        failed_rounds
-            .all(|round| round.region != own_region && self.home.is_none_or(|home| home.region != round.region))
-    }
-
     pub fn is_confirmed_everywhere(&self) -> bool {
         self.rounds.iter().all(|round| round.state == RoundState::Confirmed)
     }
