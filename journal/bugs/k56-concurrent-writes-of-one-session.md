@@ -9,4 +9,6 @@
   so it equals a second, intended write, which must be applied. MongoDB forbids concurrent use of a session, and loses the first write
   without any fault.
 - **Failed attempts.** [Five narrower rules](../sessions/concurrent-writes-of-one-session.md) are in place.
+- **Rejected on paper.** A front could record the applications that have sent equal concurrent writes, and refuse only their retries.
+  The first such pair would still be lost. And without a fault the second write gets error 6, so that program already fails visibly.
 - **Test.** The cases `late_equal_write`, `pause_that_follows_the_reply` and `number_of_delayed_sibling` are expected failures.
