@@ -13,7 +13,7 @@ use huge_pages::HugePageLimit;
 use prefault::Prefaulter;
 use std::ffi::{CStr, c_char, c_uint};
 use std::ptr::null_mut;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tikv_jemalloc_sys::mallctl;
 
 #[global_allocator]
@@ -34,6 +34,8 @@ static OPTIONS: &c_char = {
 /// 4096 is `MALLCTL_ARENAS_ALL`.
 const PURGE_ALL_ARENAS: &CStr = c"arena.4096.purge";
 const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// While the process is near its budget.
+const POLLS_PER_CHECK: u32 = 5;
 /// `read_heap_usage` takes about 0.5 ms, so it runs this rarely while the resident size hardly changes.
 const MAX_CHECKS_PER_MEASUREMENT: u32 = 20;
 
@@ -104,7 +106,11 @@ pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
             || skipped_check_count >= MAX_CHECKS_PER_MEASUREMENT
         {
             let HeapUsage { allocated_bytes, known_bytes } = read_heap_usage();
-            huge_page_limit.record_unknown_bytes(resident_bytes.saturating_sub(known_bytes));
+            if let Some(is_disabled) = huge_page_limit.record_usage(resident_bytes, known_bytes, Instant::now()) {
+                // A kernel without the control has no transparent huge pages.
+                let result = rustix::thread::disable_transparent_huge_pages(is_disabled);
+                tracing::debug!(is_disabled, resident_bytes, known_bytes, ?result, "changed the use of huge pages");
+            }
             meter.set_allocated_bytes(allocated_bytes);
             metrics::gauge!("hearthdb_process_allocated_bytes").set(allocated_bytes as f64);
             (measured_resident_bytes, skipped_check_count) = (resident_bytes, 0);
@@ -113,19 +119,39 @@ pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
     });
 }
 
+fn compute_purge_threshold(budget_bytes: usize) -> usize {
+    budget_bytes.saturating_add(budget_bytes / 8)
+}
+
+/// Sleeps for `RESIDENT_CHECK_INTERVAL`, or until the process exceeds `threshold_bytes`. One statement can allocate
+/// 100 MiB within that interval.
+fn wait_for_threshold(threshold_bytes: usize) {
+    for _ in 0..POLLS_PER_CHECK {
+        std::thread::sleep(RESIDENT_CHECK_INTERVAL / POLLS_PER_CHECK);
+        if hearthdb_runtime::read_resident_bytes().is_some_and(|resident_bytes| resident_bytes > threshold_bytes) {
+            return;
+        }
+    }
+}
+
 fn start_memory_thread(budget_bytes: usize, mut read_resident_bytes: impl FnMut() -> Option<usize> + Send + 'static) {
     let check_periodically = move || {
-        let min_threshold_bytes = budget_bytes.saturating_add(budget_bytes / 8);
+        let min_threshold_bytes = compute_purge_threshold(budget_bytes);
         let mut threshold_bytes = min_threshold_bytes;
         loop {
             // The read fails while the process has no free file descriptor.
-            if read_resident_bytes().is_some_and(|resident_bytes| resident_bytes > threshold_bytes) {
+            let resident_bytes = read_resident_bytes().unwrap_or(0);
+            if resident_bytes > threshold_bytes {
                 purge_free_pages();
                 threshold_bytes = read_resident_bytes().unwrap_or(0) + budget_bytes / 16;
             }
             // While live memory exceeds the budget, purging at every check would only cause page faults.
             threshold_bytes = (threshold_bytes - threshold_bytes / 1024).max(min_threshold_bytes);
-            std::thread::sleep(RESIDENT_CHECK_INTERVAL);
+            if resident_bytes > budget_bytes / 8 * 7 {
+                wait_for_threshold(threshold_bytes);
+            } else {
+                std::thread::sleep(RESIDENT_CHECK_INTERVAL);
+            }
         }
     };
     std::thread::Builder::new().name("memory".to_owned()).spawn(check_periodically).expect("cannot start a thread");
