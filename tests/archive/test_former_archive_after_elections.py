@@ -28,8 +28,11 @@ def restart_catalog(cluster: Cluster) -> None:
 
 @pytest.mark.slow
 @with_trigger
-def test_erasure_of_former_archive_after_elections(small_cluster: Cluster, tmp_path: Path, is_triggered: bool) -> None:
-    """The control has one election."""
+@pytest.mark.parametrize("is_reachable", [True, False], ids=["reachable", "unreachable"])
+def test_erasure_of_former_archive_after_elections(
+    small_cluster: Cluster, tmp_path: Path, is_reachable: bool, is_triggered: bool
+) -> None:
+    """The archive may be unreachable during the elections. The control has one election."""
     archive, admin = ArchiveDirectory(tmp_path), small_cluster.client.admin
     archive.configure_region(small_cluster)
     database = small_cluster.create_named_database()
@@ -37,10 +40,12 @@ def test_erasure_of_former_archive_after_elections(small_cluster: Cluster, tmp_p
     [key_path] = list_objects(archive.objects, "*.key")
     key_size = key_path.stat().st_size
     admin.command("configureRegion", HOME, archive=False)
+    archive.replace_link(archive.objects if is_reachable else archive.regular_file)
     first_nonces = list_history_nonces(small_cluster)
     restart_catalog(small_cluster)
     while is_triggered and first_nonces & list_history_nonces(small_cluster):
         restart_catalog(small_cluster)
+    archive.replace_link(archive.objects)
     reply = admin.command("eraseDatabase", database.name)
     assert_promise(key_path.stat().st_size < key_size, f"the key remains after the reply {reply}")
     assert "unerasedFormerArchives" not in reply

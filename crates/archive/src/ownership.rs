@@ -2,7 +2,8 @@
 //! a `cluster_id`.
 //!
 //! A cluster is identified by the nonces of its catalog's retained histories, which no other cluster has. The catalog
-//! retains only the latest ones, so a log's object `owner` is rewritten when they change. A log that has ended before
+//! retains only the latest ones, so a log's object `owner` is rewritten when they change. The stores also know the
+//! permanent nonces of `Entry::ArchiveOwner`, by which they recognize a log that has missed those updates. A log that has ended before
 //! cluster version 5 has none.
 
 use crate::crypto::Nonces;

@@ -85,6 +85,7 @@ enum Work {
     MergeLostChanges(RegionId),
     EndLostDrops,
     ExpireLastDrops,
+    PublishArchiveOwner,
     ResumeMove(ShardId, UnusedCopy),
 }
 
@@ -95,6 +96,7 @@ struct Catalog {
     tasks: Tasks,
     decided_moves: decided_moves::DecidedMoves,
     drop_period: last_drops::DropPeriod,
+    has_checked_archive_owner: bool,
     regions: Regions,
     region_removal: RegionRemoval,
     waiters: Waiters,
@@ -141,6 +143,7 @@ impl Catalog {
             }),
             Work::EndLostDrops => self.end_lost_drops(context).map(|()| self.lost_shards.has_pending_work = false),
             Work::ExpireLastDrops => self.expire_last_drops(context),
+            Work::PublishArchiveOwner => self.publish_archive_owner(context),
             Work::DropStaged(name) => self.drop_expired_database(context, name),
             Work::ResumeMove(shard, copy) => self.resume_move(context, *shard, copy),
             Work::MergeLostChanges(region) => self.merge_lost_changes(context, *region),
@@ -362,6 +365,9 @@ impl Catalog {
         });
         self.advance_resolved_queries(context);
         self.expire_staged_databases(context);
+        if !std::mem::replace(&mut self.has_checked_archive_owner, true) {
+            self.run_work(context, Work::PublishArchiveOwner);
+        }
         if now >= self.next_generation_time {
             self.next_generation_time = now + GENERATION_DURATION;
             self.state.drop_table(Table::Outcomes { generation: self.state.metadata.generation - 1 });

@@ -101,7 +101,8 @@ pub fn get_entry_feed(key: &EntryKey) -> Feed {
         | EntryKey::Topology
         | EntryKey::FencedShards
         | EntryKey::Archives
-        | EntryKey::FormerArchives => Feed::Control,
+        | EntryKey::FormerArchives
+        | EntryKey::ArchiveOwner => Feed::Control,
     }
 }
 
@@ -120,6 +121,7 @@ pub fn encode_entry_key(key: &EntryKey) -> Vec<u8> {
         EntryKey::Topology => (b"t", ""),
         EntryKey::Archives => (b"a", ""),
         EntryKey::FormerArchives => (b"b", ""),
+        EntryKey::ArchiveOwner => (b"o", ""),
         EntryKey::FencedShards => (b"f", ""),
         EntryKey::DeferredDropCount(shard) => return encode_shard_key(b'c', *shard),
         EntryKey::DeferredDrop(shard, index) => {

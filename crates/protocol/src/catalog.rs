@@ -95,6 +95,8 @@ pub enum EntryKey {
     Archives,
     /// Since cluster version 5. The `Entry::Archives` that have been stopped or replaced by another URL.
     FormerArchives,
+    /// Since cluster version 5.
+    ArchiveOwner,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +112,8 @@ pub enum Entry {
     DeferredDrop(DatabaseId, Home),
     /// Absent if no region has one.
     Archives(Vec<RegionArchive>),
+    /// History nonces that identify the cluster in its archives, also once the catalog no longer retains them.
+    ArchiveOwner(Vec<u64>),
 }
 
 impl Entry {
@@ -131,6 +135,10 @@ impl Entry {
 
     pub fn into_archives(self) -> Option<Vec<RegionArchive>> {
         if let Self::Archives(archives) = self { Some(archives) } else { None }
+    }
+
+    pub fn into_archive_owner(self) -> Option<Vec<u64>> {
+        if let Self::ArchiveOwner(nonces) = self { Some(nonces) } else { None }
     }
 
     pub fn into_topology(self) -> Option<Arc<Topology>> {

@@ -38,8 +38,9 @@ impl ConfigurationWatch {
 
     pub fn start_lookup(&mut self, context: &mut dyn LeaderContext, spool: &Spool) {
         if self.call.is_none() && (spool.has_master_key() || spool.get_log().is_some()) {
-            let former_key = is_version_5_active().then_some(EntryKey::FormerArchives);
-            self.call = Some(start_lookup(context, former_key.into_iter().chain([EntryKey::Archives]).collect()));
+            let new_keys = is_version_5_active().then_some([EntryKey::ArchiveOwner, EntryKey::FormerArchives]);
+            self.call =
+                Some(start_lookup(context, new_keys.into_iter().flatten().chain([EntryKey::Archives]).collect()));
             self.next_lookup_at = context.get_time() + POLL_INTERVAL;
         }
     }
@@ -66,6 +67,9 @@ impl ConfigurationWatch {
         let Some(region) = context.get_topology().get_region(context.get_shard().region) else { return };
         self.archives = entries.pop().flatten().and_then(Entry::into_archives).unwrap_or_default();
         self.former_archives = entries.pop().flatten().and_then(Entry::into_archives).unwrap_or_default();
+        let mut permanent_nonces = entries.pop().flatten().and_then(Entry::into_archive_owner).unwrap_or_default();
+        permanent_nonces.retain(|nonce| !spool.history_nonces.contains(nonce));
+        spool.history_nonces.splice(..0, permanent_nonces);
         let archive = self.archives.iter().find(|archive| archive.region == region.name).cloned();
         if archive.as_ref() == spool.get_log().map(|log| &log.archive) {
             return;

@@ -1,5 +1,5 @@
-//! Renews the cluster's nonces in the former archives, which have neither uploads nor expiry to do that. Without it, an
-//! erasure would spare their logs once the catalog no longer retains a stored nonce.
+//! Renews the cluster's nonces in the former archives, which have neither uploads nor expiry to do that. Without it, a
+//! region restore would take their logs for another cluster's once the catalog no longer retains a stored nonce.
 //!
 //! The first data shard of each region tries once per leader of the catalog. A former archive may have been deleted, so a
 //! failure is not reported in the shard's state.

@@ -34,10 +34,10 @@ fn run_request(
             Bucket::open(settings, &archive, None)?.prepare_manifest(&mut nonces)?;
             ArchiveResponse::Done
         }
-        ArchiveRequest::TakeOver { archive, history_nonces } => {
+        ArchiveRequest::TakeOver { archive, history_nonces: front_nonces } => {
             let bucket = Bucket::open(settings, &archive, None)?;
             bucket.prepare_manifest(&mut nonces)?;
-            take_over_logs(&bucket, &mut nonces, &history_nonces)?;
+            take_over_logs(&bucket, &mut nonces, &[history_nonces, &front_nonces].concat())?;
             ArchiveResponse::Done
         }
         ArchiveRequest::Describe(query) => ArchiveResponse::Window(read_history(&query).find_window(now_ms)?),
@@ -58,7 +58,9 @@ fn run_request(
         ArchiveRequest::Erase { query, current_logs } => {
             erase_archives(settings, &mut nonces, &query, &current_logs, None)?
         }
-        ArchiveRequest::EraseOwned { query, current_logs, scope } => {
+        ArchiveRequest::EraseOwned { query, current_logs, mut scope } => {
+            // The front has only the nonces that the catalog retains.
+            scope.history_nonces.extend(history_nonces);
             erase_archives(settings, &mut nonces, &query, &current_logs, Some(&scope))?
         }
         ArchiveRequest::GetStatus

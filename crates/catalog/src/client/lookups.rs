@@ -356,7 +356,7 @@ fn describe_key(key: &EntryKey) -> String {
         EntryKey::Route(name) => format!("database {name:?}"),
         EntryKey::User(name) => format!("user {name:?}"),
         EntryKey::Schema(name) => format!("schema {name:?}"),
-        EntryKey::Archives | EntryKey::FormerArchives => "the archive settings".to_owned(),
+        EntryKey::Archives | EntryKey::FormerArchives | EntryKey::ArchiveOwner => "the archive settings".to_owned(),
         EntryKey::Topology => "the topology".to_owned(),
         EntryKey::FencedShards => "the fenced shards".to_owned(),
         EntryKey::DeferredDropCount(shard) | EntryKey::DeferredDrop(shard, _) => format!("the drops of shard {shard}"),

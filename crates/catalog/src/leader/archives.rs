@@ -33,6 +33,21 @@ impl Catalog {
         Ok(self.await_control_feed(Reply::Done))
     }
 
+    /// Makes the retained history nonces the cluster's permanent identity, if it has had an archive and has no identity yet.
+    /// Each leader checks that once, so every log that an earlier leader's nonce identifies has one of these.
+    pub(super) fn publish_archive_owner(&mut self, context: &mut dyn LeaderContext) -> Result<(), Blocked> {
+        if is_version_5_active()
+            && self.state.read_entry(context, &EntryKey::ArchiveOwner)?.is_none()
+            && (self.state.read_entry(context, &EntryKey::Archives)?.is_some()
+                || self.state.read_entry(context, &EntryKey::FormerArchives)?.is_some())
+        {
+            let nonces = self.state.metadata.history.iterate_starts().map(|start| start.nonce);
+            let nonces = nonces.filter(|nonce| *nonce != 0).collect();
+            self.state.publish_entry(EntryKey::ArchiveOwner, Some(Entry::ArchiveOwner(nonces)));
+        }
+        Ok(())
+    }
+
     /// Former archives keep their objects, so erasures need them. As an entry, the list survives a loss of the catalog.
     fn publish_former_archives(
         &mut self,

@@ -111,6 +111,7 @@ define_enum_layout!(EntryKey {
     6 => DeferredDrop(shard, index),
     7 => Archives,
     8 => FormerArchives,
+    9 => ArchiveOwner,
 });
 define_struct_layout!(hearthdb_protocol::archive::RegionArchive { region, url, retention_seconds });
 define_struct_layout!(Change { key, entry, names_sequence });
@@ -179,6 +180,7 @@ impl Layout for Entry {
             Self::DeferredDropCount(count) => write_variant(output, 6, count),
             Self::DeferredDrop(database, home) => write_variant(output, 7, &(*database, *home)),
             Self::Archives(archives) => write_variant(output, 8, archives),
+            Self::ArchiveOwner(nonces) => write_variant(output, 9, nonces),
         }
     }
 
@@ -193,6 +195,7 @@ impl Layout for Entry {
             6 => Layout::read(input).map(Self::DeferredDropCount),
             7 => Layout::read(input).map(|(database, home)| Self::DeferredDrop(database, home)),
             8 => Layout::read(input).map(Self::Archives),
+            9 => Layout::read(input).map(Self::ArchiveOwner),
             _ => None,
         }
     }
