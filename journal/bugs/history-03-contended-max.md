@@ -4,5 +4,5 @@
 - **Symptom:** Two transactions ran `$max` with 10 and 20. If 20 committed first, the other got 112.
 - **Cause:** Its reply had `nModified: 1`, and a repair would give 0. No serial order has both replies, so the conflict is right.
 - **Fix:** The manual names the operators that conflict in this way.
-- **Test:** The test of `$max` in `tests/transactions/test_blind_updates.py`.
+- **Test:** `test_contended_max_commits_if_it_still_modifies`.
 - **Cost:** None.
