@@ -88,8 +88,9 @@ impl ReplyEncoder {
     }
 
     fn encode_time_fields(&mut self) {
-        // Within one second, a later position makes a higher time.
-        let increment = 2 + (self.catalog_position % (1 << 30)) as u32;
+        // Within one second, a later position makes a higher time. The increment stays a dated counter of the second's first
+        // millisecond, at which a change stream can start. When it wraps, a driver keeps the earlier position until the next second.
+        let increment = 2 + (self.catalog_position % ((1 << 17) - 2)) as u32;
         let time = Timestamp { time: self.unix_time_s.max(self.client_time_s), increment };
         let mut hash = [0; 20];
         hash[..16].copy_from_slice([self.history_nonce, self.catalog_position].map(u64::to_le_bytes).as_flattened());

@@ -43,7 +43,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// After this many consecutive transactions of a session have reached two fronts, a retry is unlikely to help.
-const MAX_SPLIT_COUNT: u8 = 5;
+pub const MAX_SPLIT_COUNT: u8 = 5;
 /// Bounds the time from the last confirmation of a claim until the client has the first statement's reply.
 const MAX_START_REPLY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the time from the client's sending of a first statement until its claim.
@@ -125,7 +125,7 @@ pub struct SessionCoordinator<T> {
     resumed_waiters: Vec<T>,
 }
 
-fn build_split_failure(split_count: u8) -> Failure {
+pub fn build_split_failure(split_count: u8) -> Failure {
     let message = "the transaction was aborted: its statements did not all pass through one front; await its first \
                    statement before sending others, and make a load balancer keep each client on one front";
     match split_count {
