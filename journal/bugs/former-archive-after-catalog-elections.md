@@ -18,3 +18,4 @@ unreachable for 65 leaders is still spared and listed.
 **Second fix.** The first leader that finds an archive publishes its retained nonces as the entry `ArchiveOwner`, which never changes and survives a loss of the
 catalog. Stores add them to every owner that they write or check, so erasure and expiry recognize a log after any outage. The test's
 case `unreachable` shows it. It costs one entry of at most 65 nonces, from cluster version 5. `restore --archive` knows only the retained nonces, so the renewal stays.
+Two clusters that were started from copies of the same disks now share their identity for ever, instead of for 65 leaders.
