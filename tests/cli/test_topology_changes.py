@@ -18,7 +18,6 @@ from harness import (
 from scenarios.separate_nodes import bootstrap_deployment, define_deployment, insert_document, require_success
 
 
-@pytest.mark.known_issue("configure-region --min-shards 10000 stops the region")
 @pytest.mark.slow
 @pytest.mark.parametrize("shard_count", [10_000, 1_000], ids=["trigger", "control"])
 def test_region_serves_after_growth_to_many_shards(shard_count: int) -> None:
@@ -39,7 +38,6 @@ def test_region_serves_after_growth_to_many_shards(shard_count: int) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A repeated remove-region reuses an old scan")
 @pytest.mark.parametrize("has_failed_removal", [True, False], ids=["trigger", "control"])
 def test_repeated_removal_of_auto_create_region(has_failed_removal: bool) -> None:
     """`remove-region` does not remove the `autoCreateRegion` of a user that was created after an earlier attempt.
@@ -79,7 +77,6 @@ def test_repeated_removal_of_auto_create_region(has_failed_removal: bool) -> Non
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("--dir fails after the removal of a local cluster's first region")
 @pytest.mark.cluster_settings(region_count=3)
 @pytest.mark.parametrize("removed_region", [REGIONS[0], REGIONS[2]], ids=["trigger", "control"])
 def test_dir_option_after_removal_of_first_region(small_cluster: Cluster, removed_region: str) -> None:

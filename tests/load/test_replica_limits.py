@@ -125,7 +125,6 @@ def test_restarted_store_catches_up_under_sustained_writes(slow_disk_cluster: Cl
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Adding thousands of shards at once stops the region")
 @pytest.mark.parametrize("shard_count", [10_000, 1000], ids=["trigger", "control"])
 def test_region_serves_after_adding_shards(shard_count: int) -> None:
     """A region serves within 45 s of a `configureRegion` with `minShards` that it has accepted."""

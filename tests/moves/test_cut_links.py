@@ -47,7 +47,6 @@ class SlowInboundNetwork(ProxiedNetwork):
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("After a partition, a region on a slow link does not serve again")
 @pytest.mark.cluster_settings(region_count=3)
 @pytest.mark.parametrize("revocation_count", [6000, 1000], ids=["trigger", "control"])
 def test_region_serves_after_a_partition_on_a_slow_link(small_cluster: Cluster, revocation_count: int) -> None:
@@ -88,7 +87,6 @@ def test_region_serves_after_a_partition_on_a_slow_link(small_cluster: Cluster, 
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A waiting move behind a wave hangs on a cut link")
 @pytest.mark.cluster_settings(region_count=3)
 @pytest.mark.parametrize("queued_move_count", [1100, 100], ids=["trigger", "control"])
 def test_waiting_move_during_a_wave_on_a_cut_link(small_cluster: Cluster, queued_move_count: int) -> None:
@@ -118,7 +116,6 @@ def test_waiting_move_during_a_wave_on_a_cut_link(small_cluster: Cluster, queued
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A write that is redirected to a cut-off region gets 6 instead of 133")
 @pytest.mark.cluster_settings(region_count=3)
 @pytest.mark.parametrize("has_stale_route", [True, False], ids=["trigger", "control"])
 def test_write_redirected_to_a_cut_off_region(small_cluster: Cluster, has_stale_route: bool) -> None:

@@ -31,14 +31,7 @@ def wait_for_health(cluster: Cluster) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "is_overridden",
-    [
-        pytest.param(True, marks=pytest.mark.known_issue("A shard added after an override costs 30 MB per thread")),
-        False,
-    ],
-    ids=["trigger", "control"],
-)
+@pytest.mark.parametrize("is_overridden", [True, False], ids=["trigger", "control"])
 def test_memory_of_shards_added_after_override(is_overridden: bool) -> None:
     """The region holds one document. Control: the same stores restart without an override."""
     budget = f"storage.memory_budget_bytes={MEMORY_BUDGET_MIB << 20}"

@@ -19,6 +19,8 @@ use std::collections::{BTreeMap, BTreeSet};
 /// Bound the time of one round, during which the thread serves nothing else.
 const MAX_BALANCED_SHARDS_PER_ROUND: usize = 64;
 const MAX_REPAIRED_SHARDS_PER_ROUND: usize = 512;
+/// A region grows by at most this many shards per store thread at a time, because each new one needs an election.
+const MAX_FORMING_SHARDS_PER_THREAD: u64 = 128;
 /// The disk space that a replica needs for its merges, as a multiple of its size.
 pub(crate) const DISK_SPACE_FACTOR: u64 = 2;
 /// Twice the largest jump of a quorum override, which the lost group may have had since its last report.
@@ -386,7 +388,7 @@ impl Planner<'_> {
             .collect()
     }
 
-    /// `shard_counts` has the number of data shards of each thread index.
+    /// Returns how many shards to add now. `shard_counts` has the number of data shards of each thread index.
     fn count_missing_shards(&self, config: RegionConfig, store_count: usize, shard_counts: &[u32]) -> u32 {
         let data_shards = self.state.iterate_shards().filter(|(shard, _)| shard.is_data());
         let total_bytes: u64 = data_shards.clone().map(|(shard, _)| self.liveness.get_shard_size_bytes(shard)).sum();
@@ -395,13 +397,18 @@ impl Planner<'_> {
         let count_for_size = (2 * total_bytes / self.settings.max_shard_bytes).next_multiple_of(thread_count);
         // A thread that the region has gained gets as many shards as the others.
         let max_count = u64::from(shard_counts.iter().copied().max().unwrap_or(0));
-        let has_added_thread = shard_counts.iter().any(|count| *count == 0 && max_count > 1);
+        let has_added_thread = shard_counts.iter().any(|count| u64::from(*count) + 1 < max_count);
         let required_count = count_for_size
             .max(if has_added_thread { max_count * u64::from(config.worker_count) } else { 0 })
             .max(thread_count * u64::from(self.settings.shards_per_store_thread))
             .max(config.min_shard_count.max(self.settings.min_shard_count).into())
             .min(MAX_SHARD_COUNT.into());
-        (required_count as u32).saturating_sub(data_shards.count() as u32)
+        let missing_count = required_count.saturating_sub(data_shards.clone().count() as u64);
+        let forming_count = data_shards.filter(|(_, entry)| entry.record.is_bootstrapping()).count() as u64;
+        let max_forming_count = thread_count * MAX_FORMING_SHARDS_PER_THREAD;
+        // A step is never cut short, because the shards of one generation are balanced among themselves.
+        let step_count = missing_count.min(max_forming_count);
+        if forming_count + step_count <= max_forming_count { step_count as u32 } else { 0 }
     }
 }
 

@@ -20,6 +20,8 @@ pub enum SessionMessage {
     Inquiry(Box<InquiryMessage>),
     /// Tells the front that holds this claim that a `Notify` has aborted it, so that its commit needs a `Verify`.
     LeaseRevocation(ClaimOwner),
+    /// A `CopyRequest` for only the sessions of the partition with this index and of its descendants. From cluster version 5.
+    SubtreeCopyRequest(CopyRequest, u32),
 }
 
 /// Identifies one start of a transaction.

@@ -11,9 +11,12 @@ mod tests;
 pub use partition_map::{Partition, PartitionMap};
 
 use hearthdb_base::{Address, Instant, RegionId, ShardId};
+use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::region_map::RegionMap;
-use hearthdb_protocol::session_registry::{RequestBatch, ResultBatch, SessionMessage, SessionResult};
+use hearthdb_protocol::session_registry::{
+    CopiedRecord, CopyRequest, RequestBatch, ResultBatch, SessionMessage, SessionResult,
+};
 use hearthdb_protocol::worker::Context;
 use recovery::{Exports, Recovery, RecoveryCause};
 use relay::Relay;
@@ -21,8 +24,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use table::{Horizon, SessionTable, compute_horizon};
 
-/// A worker keeps at most this many claims, and as many notices. Its partitions get equal shares.
+/// A worker keeps at most this many claims, and as many notices. Its partitions share them as they share the keys.
 const MAX_RECORD_COUNT: usize = 400_000;
+/// A partition with a tiny share of the keys keeps this many beyond that.
+const MIN_TABLE_LENGTH: usize = 16;
 /// A driver repeats a commit for 120 s.
 const MIN_CLAIM_RETENTION: Duration = Duration::from_secs(125);
 /// A store that is no longer a voter keeps the records for this long, for the voters that replace it.
@@ -31,6 +36,7 @@ const FORMER_PARTITION_RETENTION: Duration = Duration::from_secs(5);
 struct OwnPartition {
     table: SessionTable,
     recovery: Option<Recovery>,
+    max_length: usize,
 }
 
 struct FormerPartition {
@@ -50,6 +56,8 @@ pub struct SessionRegistry {
     map: PartitionMap,
     /// The partitions of which this worker is a voter, by shard index.
     partitions: BTreeMap<u32, OwnPartition>,
+    /// The shard index of each running recovery, by its id.
+    recovery_indexes: BTreeMap<u64, u32>,
     former_partitions: BTreeMap<u32, FormerPartition>,
     /// The sessions of other partitions, from a front whose map differs or that is looking for a newer one.
     substitute_table: SessionTable,
@@ -77,6 +85,7 @@ impl SessionRegistry {
             is_map_stored,
             map: PartitionMap::default(),
             partitions: BTreeMap::new(),
+            recovery_indexes: BTreeMap::new(),
             former_partitions: BTreeMap::new(),
             substitute_table: SessionTable::new(region, start_horizon, now),
             exports: Exports::default(),
@@ -93,30 +102,28 @@ impl SessionRegistry {
         message: SessionMessage,
     ) -> bool {
         self.adopt_map(context, map);
-        let now = context.get_time();
         match message {
             SessionMessage::Requests(batch) => {
                 self.handle_requests(context, map, from, &batch);
                 return batch.map_version > map.version;
             }
-            SessionMessage::CopyRequest(request) if request.map_version > map.version => return true,
+            SessionMessage::CopyRequest(request) | SessionMessage::SubtreeCopyRequest(request, _)
+                if request.map_version > map.version =>
+            {
+                return true;
+            }
             SessionMessage::CopyRequest(request) => {
-                if let Some(OwnPartition { table, recovery }) = self.partitions.get(&request.source.index) {
-                    if !recovery.as_ref().is_some_and(|recovery| recovery.defers_export(&request, now)) {
-                        let is_partial = recovery.as_ref().is_some_and(Recovery::is_promotion);
-                        self.exports.handle_request(context, from, request, table, is_partial);
-                    }
-                } else if let Some(partition) = self.former_partitions.get(&request.source.index) {
-                    self.exports.handle_request(context, from, request, &partition.table, partition.is_partial);
-                }
+                self.handle_copy_request(context, from, request, request.source.index)
+            }
+            SessionMessage::SubtreeCopyRequest(request, index) => {
+                self.handle_copy_request(context, from, request, index)
             }
             SessionMessage::CopyPage(page) => {
-                let recovery = self.partitions.values_mut().find_map(|OwnPartition { table, recovery }| {
-                    Some((recovery.as_mut().filter(|recovery| recovery.get_id() == page.request.recovery_id)?, table))
-                });
-                if let Some((recovery, table)) = recovery {
+                if let Some(&index) = self.recovery_indexes.get(&page.request.recovery_id)
+                    && let Some(OwnPartition { table, recovery: Some(recovery), .. }) = self.partitions.get_mut(&index)
+                {
                     recovery.handle_page(context, from.node, *page, table);
-                    self.advance_recoveries(context);
+                    self.advance_recovery(context, index);
                 }
             }
             SessionMessage::Inquiry(message) => self.relay.handle_message(context, from, *message),
@@ -128,9 +135,9 @@ impl SessionRegistry {
     pub fn handle_tick(&mut self, context: &mut dyn Context, map: &RegionMap) {
         self.adopt_map(context, map);
         self.advance_recoveries(context);
-        let (now, max_length) = (context.get_time(), self.compute_max_table_length());
-        let tables = self.partitions.values_mut().map(|partition| &mut partition.table);
-        for table in tables.chain([&mut self.substitute_table]) {
+        let (now, substitute_length) = (context.get_time(), self.compute_max_substitute_length());
+        let tables = self.partitions.values_mut().map(|partition| (&mut partition.table, partition.max_length));
+        for (table, max_length) in tables.chain([(&mut self.substitute_table, substitute_length)]) {
             table.expire_records(now, self.claim_retention, max_length);
         }
         self.former_partitions.retain(|_, partition| now - partition.removal_time < FORMER_PARTITION_RETENTION);
@@ -149,18 +156,38 @@ impl SessionRegistry {
         recoveries.any(|recovery| recovery.is_progressing(now))
     }
 
-    fn compute_max_table_length(&self) -> usize {
+    fn compute_max_substitute_length(&self) -> usize {
         MAX_RECORD_COUNT / self.partitions.len().max(1)
     }
 
+    fn handle_copy_request(
+        &mut self,
+        context: &mut dyn Context,
+        from: Address,
+        request: CopyRequest,
+        subtree_index: u32,
+    ) {
+        if let Some(OwnPartition { table, recovery, .. }) = self.partitions.get(&request.source.index) {
+            if !recovery.as_ref().is_some_and(|recovery| recovery.defers_export(&request, context.get_time())) {
+                let is_partial = recovery.as_ref().is_some_and(Recovery::is_promotion);
+                self.exports.handle_request(context, from, request, subtree_index, table, is_partial);
+            }
+        } else if let Some(FormerPartition { table, is_partial, .. }) =
+            self.former_partitions.get(&request.source.index)
+        {
+            self.exports.handle_request(context, from, request, subtree_index, table, *is_partial);
+        }
+    }
+
     fn handle_requests(&mut self, context: &mut dyn Context, map: &RegionMap, from: Address, batch: &RequestBatch) {
-        let (now, max_length) = (context.get_time(), self.compute_max_table_length());
+        let (now, substitute_length) = (context.get_time(), self.compute_max_substitute_length());
         let mut results = Vec::with_capacity(batch.requests.iter().filter(|request| request.token.is_some()).count());
         for request in &batch.requests {
             let index = self.map.find_partition(request.id.session).map(|partition| partition.shard.index);
-            let (table, partition, recovery) = match index.and_then(|index| self.partitions.get_mut(&index)) {
-                Some(partition) => (&mut partition.table, index, partition.recovery.as_ref()),
-                None => (&mut self.substitute_table, None, None),
+            let (table, partition, recovery, max_length) = match index.and_then(|index| self.partitions.get_mut(&index))
+            {
+                Some(partition) => (&mut partition.table, index, partition.recovery.as_ref(), partition.max_length),
+                None => (&mut self.substitute_table, None, None, substitute_length),
             };
             let is_recovering = recovery.is_some_and(|recovery| recovery.is_progressing(now));
             let result = table.handle_request(request, (from, batch.origin), now);
@@ -199,13 +226,31 @@ impl SessionRegistry {
         let is_own = |partition: &&Partition| {
             partition.shard.worker == address.worker && partition.voters.contains(&address.node)
         };
-        for partition in Vec::from_iter(self.map.iterate_partitions().filter(is_own).cloned()) {
-            let own_partition = previous_partitions.remove(&partition.shard.index).unwrap_or_else(|| {
-                self.create_partition(context, &partition, &previous_map, map.shards[&partition.shard].version)
-            });
-            self.partitions.insert(partition.shard.index, own_partition);
+        let mut own_partitions = Vec::from_iter(self.map.iterate_partitions().filter(is_own).cloned());
+        own_partitions.sort_unstable_by_key(|partition| partition.shard.index);
+        let key_counts = self.map.compute_key_counts();
+        let own_key_count: u64 = own_partitions.iter().map(|partition| key_counts[&partition.shard.index]).sum();
+        // A front with a newer map may already have sent requests of a new partition.
+        let mut early_records = BTreeMap::<u32, Vec<_>>::new();
+        for (session, record) in self.substitute_table.export_records(now) {
+            if let Some(partition) = self.map.find_partition(session).filter(is_own) {
+                early_records.entry(partition.shard.index).or_default().push((session, record));
+            }
         }
-        for (index, OwnPartition { table, recovery }) in previous_partitions {
+        for partition in own_partitions {
+            let index = partition.shard.index;
+            let mut own_partition = previous_partitions.remove(&index).unwrap_or_else(|| {
+                let records = early_records.remove(&index).unwrap_or_default();
+                self.create_partition(context, &partition, &previous_map, map.shards[&partition.shard].version, records)
+            });
+            let share = MAX_RECORD_COUNT as u64 * key_counts[&index] / own_key_count.max(1);
+            own_partition.max_length = (share as usize).max(MIN_TABLE_LENGTH);
+            self.partitions.insert(index, own_partition);
+        }
+        self.recovery_indexes = (self.partitions.iter())
+            .filter_map(|(index, partition)| Some((partition.recovery.as_ref()?.get_id(), *index)))
+            .collect();
+        for (index, OwnPartition { table, recovery, .. }) in previous_partitions {
             let is_partial = recovery.as_ref().is_some_and(Recovery::is_promotion);
             self.former_partitions.insert(index, FormerPartition { table, is_partial, removal_time: now });
         }
@@ -218,6 +263,7 @@ impl SessionRegistry {
         Partition { shard, voters }: &Partition,
         previous_map: &PartitionMap,
         map_version: u64,
+        mut records: Vec<(SessionKey, CopiedRecord)>,
     ) -> OwnPartition {
         let (own_node, now) = (context.get_address().node, context.get_time());
         let current_horizon = compute_horizon(now, Duration::ZERO);
@@ -240,20 +286,29 @@ impl SessionRegistry {
             _ if self.map.find_parent(shard.index).is_some() => (RecoveryCause::Split, current_horizon),
             _ => (RecoveryCause::Restart, self.start_horizon),
         };
-        // A front with a newer map may already have sent requests of the partition.
-        let mut records = self.substitute_table.export_records(now);
-        records.retain(|(session, _)| self.map.find_partition(*session).is_some_and(|found| found.shard == *shard));
-        let former_partition = self.former_partitions.remove(&shard.index);
-        records.extend(former_partition.into_iter().flat_map(|partition| partition.table.export_records(now)));
+        if let Some(former_partition) = self.former_partitions.remove(&shard.index) {
+            records.extend(former_partition.table.export_records(now));
+        }
         let mut table = SessionTable::new(self.region, horizon, now);
         records.into_iter().for_each(|(session, record)| table.import_record(session, record, now));
-        OwnPartition { table, recovery: Some(Recovery::new(context, cause, map_version)) }
+        let recovery = Some(Recovery::new(context, shard.index, cause, map_version));
+        OwnPartition { table, recovery, max_length: MIN_TABLE_LENGTH }
     }
 
+    /// Parents come first, because their children copy from them.
     fn advance_recoveries(&mut self, context: &mut dyn Context) {
-        for (index, OwnPartition { table, recovery }) in &mut self.partitions {
-            let partition = self.map.get_partition(*index).expect("adopt_map keeps only the partitions of the map");
-            recovery.take_if(|recovery| recovery.advance_recovery(context, &self.map, partition, table));
+        let mut indexes = Vec::from_iter(self.recovery_indexes.values().copied());
+        indexes.sort_unstable();
+        indexes.into_iter().for_each(|index| self.advance_recovery(context, index));
+    }
+
+    fn advance_recovery(&mut self, context: &mut dyn Context, index: u32) {
+        let partition = self.map.get_partition(index).expect("adopt_map keeps only the partitions of the map");
+        let OwnPartition { table, recovery, .. } = self.partitions.get_mut(&index).expect("a recovery has a partition");
+        if let Some(recovery) =
+            recovery.take_if(|recovery| recovery.advance_recovery(context, &self.map, partition, table))
+        {
+            self.recovery_indexes.remove(&recovery.get_id());
         }
     }
 }

@@ -7,6 +7,7 @@
 use hearthdb_base::{Address, NodeId, ShardId};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::region_map::{NodeList, RegionMap};
+use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,11 +22,27 @@ impl Partition {
     }
 }
 
+fn get_key_bits(SessionKey(key): SessionKey) -> u32 {
+    (u128::from_le_bytes(key) >> 96) as u32
+}
+
+/// Returns the bits of a key that decide whether it is in the subtree of `index`.
+fn compute_mask(index: u32) -> u32 {
+    u32::MAX.checked_shr(index.leading_zeros()).unwrap_or(0)
+}
+
+/// Returns whether `session` belongs to the partition `index` or to a descendant, in any map that has `index`.
+pub fn is_in_subtree(session: SessionKey, index: u32) -> bool {
+    get_key_bits(session) & compute_mask(index) == index
+}
+
 #[derive(Default)]
 pub struct PartitionMap {
     version: u64,
-    /// By shard index. The length is 0 or a power of two.
-    partitions: Vec<Option<Partition>>,
+    /// By shard index. The indexes are sparse after a quorum override.
+    partitions: FxHashMap<u32, Partition>,
+    /// The `compute_mask` of the highest index.
+    key_mask: u32,
     /// The first voters of each shard that has yet to form, by shard index.
     initial_members: BTreeMap<u32, NodeList>,
 }
@@ -34,15 +51,14 @@ impl PartitionMap {
     pub fn new(map: &RegionMap) -> Self {
         let shards =
             map.shards.iter().filter(|(_, entry)| !entry.record.voters.is_empty() && !entry.record.is_abandoned());
-        let length = shards.clone().map(|(shard, _)| (shard.index as usize + 1).next_power_of_two()).max();
-        let mut partitions = vec![None; length.unwrap_or(0)];
-        for (&shard, entry) in shards {
-            partitions[shard.index as usize] = Some(Partition { shard, voters: entry.record.voters.clone() });
-        }
+        let partitions: FxHashMap<_, _> = shards
+            .map(|(&shard, entry)| (shard.index, Partition { shard, voters: entry.record.voters.clone() }))
+            .collect();
+        let key_mask = compute_mask(partitions.keys().copied().max().unwrap_or(0));
         let bootstrapping_shards = map.shards.iter().filter(|(_, entry)| entry.record.is_bootstrapping());
         let initial_members =
             bootstrapping_shards.map(|(shard, entry)| (shard.index, entry.record.target.clone())).collect();
-        Self { version: map.version, partitions, initial_members }
+        Self { version: map.version, partitions, key_mask, initial_members }
     }
 
     /// Returns the voters of the shard `index`, or those with which it will form.
@@ -55,16 +71,29 @@ impl PartitionMap {
     }
 
     pub fn get_partition(&self, index: u32) -> Option<&Partition> {
-        self.partitions.get(index as usize)?.as_ref()
+        self.partitions.get(&index)
     }
 
+    /// The order is arbitrary.
     pub fn iterate_partitions(&self) -> impl Iterator<Item = &Partition> {
-        self.partitions.iter().flatten()
+        self.partitions.values()
+    }
+
+    /// Returns how many of the 2^32 values of a key's bits belong to each partition, by shard index.
+    pub fn compute_key_counts(&self) -> FxHashMap<u32, u64> {
+        let count_subtree_keys = |index: u32| 1 << index.leading_zeros();
+        let mut counts = FxHashMap::from_iter(self.partitions.keys().map(|index| (*index, count_subtree_keys(*index))));
+        for &index in self.partitions.keys() {
+            if let Some(parent) = self.find_parent(index) {
+                counts.entry(parent.shard.index).and_modify(|count| *count -= count_subtree_keys(index));
+            }
+        }
+        counts
     }
 
     /// Returns `None` until the region's directory has formed.
-    pub fn find_partition(&self, SessionKey(key): SessionKey) -> Option<&Partition> {
-        let index = (u128::from_le_bytes(key) >> 96) as u32 & (self.partitions.len() as u32).checked_sub(1)?;
+    pub fn find_partition(&self, session: SessionKey) -> Option<&Partition> {
+        let index = get_key_bits(session) & self.key_mask;
         self.get_partition(index).or_else(|| self.find_parent(index))
     }
 

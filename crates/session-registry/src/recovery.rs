@@ -7,8 +7,9 @@
 //! - A copy has every record that its source held at the first request. From then on the source gives each front a map
 //!   that is at least as new as the requester's, so no front counts it toward a majority of the former voters.
 
-use crate::partition_map::{Partition, PartitionMap};
+use crate::partition_map::{Partition, PartitionMap, is_in_subtree};
 use crate::table::{Horizon, SessionTable, compute_age, compute_horizon};
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Address, Instant, NodeId, ShardId};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::message::Message;
@@ -18,7 +19,9 @@ use hearthdb_protocol::worker::Context;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const RESEND_INTERVAL: Duration = Duration::from_millis(90);
+/// Doubles with each resend, so that the requests of thousands of partitions do not outrun their source.
+const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(90);
+const MAX_RESEND_INTERVAL: Duration = Duration::from_millis(690);
 /// After this long without a page, a recovery no longer delays the store's readiness or other stores' copies.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A source discards a snapshot that was not requested for this long.
@@ -27,7 +30,7 @@ const PAGE_RECORD_COUNT: usize = 2048;
 
 /// The state of the copy from one voter.
 enum Import {
-    Running { position: CopyPosition, request_time: Instant },
+    Running { position: CopyPosition, request_time: Instant, resend_interval: Duration },
     Complete { horizon: Horizon, is_partial: bool },
 }
 
@@ -43,6 +46,8 @@ pub enum RecoveryCause {
 
 pub struct Recovery {
     id: u64,
+    /// The shard index of the partition.
+    index: u32,
     cause: RecoveryCause,
     map_version: u64,
     imports: BTreeMap<(ShardId, NodeId), Import>,
@@ -62,9 +67,9 @@ fn find_majority_horizon(horizons: impl Iterator<Item = Horizon>, node_count: us
 }
 
 impl Recovery {
-    pub fn new(context: &mut dyn Context, cause: RecoveryCause, map_version: u64) -> Self {
+    pub fn new(context: &mut dyn Context, index: u32, cause: RecoveryCause, map_version: u64) -> Self {
         let (id, progress_time) = (context.generate_random(), context.get_time());
-        Self { id, cause, map_version, imports: BTreeMap::new(), progress_time }
+        Self { id, index, cause, map_version, imports: BTreeMap::new(), progress_time }
     }
 
     pub fn get_id(&self) -> u64 {
@@ -106,13 +111,19 @@ impl Recovery {
             nodes.extend(former_voters.iter().chain(new_voters).copied().filter(|node| !voters.contains(node)));
         }
         for &node in &nodes {
-            let position = match self.imports.get(&(source.shard, node)) {
+            let (position, resend_interval) = match self.imports.get(&(source.shard, node)) {
                 Some(Import::Complete { .. }) => continue,
-                Some(&Import::Running { request_time, .. }) if now - request_time < RESEND_INTERVAL => continue,
-                Some(&Import::Running { position, .. }) => position,
-                None => CopyPosition::default(),
+                Some(&Import::Running { request_time, resend_interval, .. })
+                    if now - request_time < resend_interval =>
+                {
+                    continue;
+                }
+                Some(&Import::Running { position, resend_interval, .. }) => {
+                    (position, (2 * resend_interval).min(MAX_RESEND_INTERVAL))
+                }
+                None => (CopyPosition::default(), MIN_RESEND_INTERVAL),
             };
-            self.request_page(context, source.shard, node, position);
+            self.request_page(context, source.shard, node, position, resend_interval);
         }
         // A partial copy would limit the coverage, so it counts only once the former voters have timed out.
         let copies = voters.iter().filter_map(|node| self.find_copy(source.shard, *node));
@@ -149,15 +160,26 @@ impl Recovery {
         })
     }
 
-    fn request_page(&mut self, context: &mut dyn Context, source: ShardId, node: NodeId, position: CopyPosition) {
+    fn request_page(
+        &mut self,
+        context: &mut dyn Context,
+        source: ShardId,
+        node: NodeId,
+        position: CopyPosition,
+        resend_interval: Duration,
+    ) {
         // Stores that have become voters together would otherwise wait for each other.
         let accepts_partial_copy =
             matches!(&self.cause, RecoveryCause::Promotion { new_voters, .. } if new_voters.contains(&node));
         let request =
             CopyRequest { recovery_id: self.id, source, map_version: self.map_version, accepts_partial_copy, position };
-        let message = Message::Session(SessionMessage::CopyRequest(request));
+        let message = Message::Session(match is_version_5_active() {
+            true => SessionMessage::SubtreeCopyRequest(request, self.index),
+            false => SessionMessage::CopyRequest(request),
+        });
         context.send_message(Address { node, worker: source.worker }, &message);
-        self.imports.insert((source, node), Import::Running { position, request_time: context.get_time() });
+        self.imports
+            .insert((source, node), Import::Running { position, request_time: context.get_time(), resend_interval });
     }
 
     pub fn handle_page(&mut self, context: &mut dyn Context, node: NodeId, page: CopyPage, table: &mut SessionTable) {
@@ -167,9 +189,10 @@ impl Recovery {
             return;
         }
         self.progress_time = now;
-        page.records.into_iter().for_each(|(session, record)| table.import_record(session, record, now));
+        let records = page.records.into_iter().filter(|(session, _)| is_in_subtree(*session, self.index));
+        records.for_each(|(session, record)| table.import_record(session, record, now));
         match page.next_position {
-            Some(position) => self.request_page(context, page.request.source, node, position),
+            Some(position) => self.request_page(context, page.request.source, node, position, MIN_RESEND_INTERVAL),
             None => {
                 let horizon = compute_horizon(now, page.coverage);
                 self.imports.insert(key, Import::Complete { horizon, is_partial: page.is_partial });
@@ -195,18 +218,22 @@ pub struct Exports {
 }
 
 impl Exports {
+    /// Sends a page of the records in the subtree of `subtree_index`.
     pub fn handle_request(
         &mut self,
         context: &mut dyn Context,
         from: Address,
         request: CopyRequest,
+        subtree_index: u32,
         table: &SessionTable,
         is_partial: bool,
     ) {
         let now = context.get_time();
         let snapshot = self.snapshots.entry((request.recovery_id, request.source)).or_insert_with(|| {
             self.last_snapshot_time = Some(now);
-            let (id, records, horizon) = (context.generate_random(), table.export_records(now), table.get_horizon());
+            let records =
+                table.export_records(now).filter(|(session, _)| is_in_subtree(*session, subtree_index)).collect();
+            let (id, horizon) = (context.generate_random(), table.get_horizon());
             Snapshot { id, records, horizon, is_partial, request_time: now, is_complete: false }
         });
         let start_index = if request.position.snapshot_id == snapshot.id { request.position.index } else { 0 };

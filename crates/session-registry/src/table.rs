@@ -219,13 +219,13 @@ impl SessionTable {
         last_region
     }
 
-    pub fn export_records(&self, now: Instant) -> Vec<(SessionKey, CopiedRecord)> {
+    pub fn export_records(&self, now: Instant) -> impl Iterator<Item = (SessionKey, CopiedRecord)> {
         let claims =
             self.claims.iterate_entries().map(|(session, claim)| (*session, CopiedRecord::Claim(claim.record)));
-        let notices = self.notices.iterate_entries().map(|(session, &Notice { number, region, valid_until })| {
+        let notices = self.notices.iterate_entries().map(move |(session, &Notice { number, region, valid_until })| {
             (*session, CopiedRecord::Notice { number, region, remaining_validity: valid_until - now })
         });
-        claims.chain(notices).collect()
+        claims.chain(notices)
     }
 
     pub fn import_record(&mut self, session: SessionKey, record: CopiedRecord, now: Instant) {

@@ -437,7 +437,10 @@ impl<T> SessionCoordinator<T> {
                 environment.table.lease_revocations.revoke_leases(owner, environment.context.get_time());
             }
             SessionMessage::Inquiry(message) => self.handle_inquiry_message(environment, from, *message),
-            SessionMessage::Requests(_) | SessionMessage::CopyRequest(_) | SessionMessage::CopyPage(_) => {}
+            SessionMessage::Requests(_)
+            | SessionMessage::CopyRequest(_)
+            | SessionMessage::SubtreeCopyRequest(..)
+            | SessionMessage::CopyPage(_) => {}
         }
     }
 
