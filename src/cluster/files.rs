@@ -35,12 +35,13 @@ pub struct ClusterFiles {
     _lock: DataDirectory,
 }
 
-/// Returns the connection string of the first region of the cluster that is running in `directory`.
+/// Returns the connection string of the first remaining region of the cluster that is running in `directory`.
 pub fn read_connection_string(directory: &Path) -> anyhow::Result<String> {
     let path = directory.join(DESCRIPTION_FILE);
     let text = fs::read(&path).with_context(|| format!("no cluster is running in {}", directory.display()))?;
     let uri = serde_json::from_slice(&text).ok().and_then(|description: serde_json::Value| {
-        Some(description["regions"][description["nodes"][0]["region"].as_str()?]["uri"].as_str()?.to_owned())
+        let find_uri = |node: &serde_json::Value| description["regions"][node["region"].as_str()?]["uri"].as_str();
+        description["nodes"].as_array()?.iter().find_map(find_uri).map(str::to_owned)
     });
     uri.with_context(|| format!("{} does not describe a cluster", path.display()))
 }
@@ -152,15 +153,17 @@ impl ClusterFiles {
             NodeRole::Store => (Some(layout.store_thread_count), store_cpus),
             NodeRole::Catalog => (None, &None),
         };
-        let peers = || layout.iterate_active_nodes().filter(|node| node.role != NodeRole::Front);
-        let catalog_nodes = peers().filter(|node| node.role == NodeRole::Catalog).map(|node| CatalogNodeEntry {
-            name: node.name.clone(),
-            region: node.region.clone(),
-            address: self.get_address(node),
-        });
-        let regions = layout.regions.iter().map(|region| self.build_region_entry(layout, region));
+        let peer_addresses = layout.iterate_active_nodes().chain(layout.iterate_former_catalog_nodes());
+        let peer_addresses = peer_addresses.filter(|node| node.role != NodeRole::Front);
         // The addresses recorded in the data are stale after the cluster is reopened with another base port.
-        let peer_addresses: BTreeMap<_, _> = peers().map(|node| (&node.name, self.get_address(node))).collect();
+        let peer_addresses: BTreeMap<_, _> = peer_addresses.map(|node| (&node.name, self.get_address(node))).collect();
+        // A catalog node of a removed region keeps its configuration from before the removal.
+        let mut layout = layout.clone();
+        layout.removed_regions.retain(|region| *region != node.region || node.role != NodeRole::Catalog);
+        let catalog_nodes = layout.iterate_active_nodes().filter(|node| node.role == NodeRole::Catalog).map(|node| {
+            CatalogNodeEntry { name: node.name.clone(), region: node.region.clone(), address: self.get_address(node) }
+        });
+        let regions = layout.regions.iter().map(|region| self.build_region_entry(&layout, region));
         let entries = [
             Override::new("cluster_id", &layout.cluster_id),
             Override::new("name", &node.name),

@@ -38,6 +38,7 @@ const CLUSTER_STOP_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const ROLLING_RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 /// A restarted dead node may be unable to become ready, for example while it is isolated.
 const RESTART_READINESS_TIMEOUT: Duration = Duration::from_secs(3);
+const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const PREVIOUS_NODE_EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 struct Launcher {
@@ -80,6 +81,10 @@ pub async fn run_cluster(args: StartArgs) -> anyhow::Result<()> {
 impl Launcher {
     async fn serve_cluster(self: &Rc<Self>, layout: Layout, listener: UnixListener) -> anyhow::Result<()> {
         self.wait_for_previous_nodes(&layout).await;
+        // After a restart of all its nodes, the catalog waits for every voter.
+        for node in layout.iterate_former_catalog_nodes().filter(|node| self.files.get_data_path(node).exists()) {
+            self.start_node(node, None)?;
+        }
         self.start_new_nodes(layout.clone()).await?;
         self.start_archives().await?;
         self.is_serving.set(true);
@@ -91,6 +96,7 @@ impl Launcher {
         if let Some(pinning) = WorkerPinning::new() {
             tokio::task::spawn_local(Self::pin_busy_workers(Rc::downgrade(self), pinning));
         }
+        tokio::task::spawn_local(Self::watch_former_catalog_nodes(Rc::downgrade(self)));
         let mut requests = FuturesUnordered::new();
         loop {
             tokio::select! {
@@ -108,6 +114,35 @@ impl Launcher {
         while let Some(processes) = launcher.upgrade().map(|launcher| launcher.list_running_processes()) {
             sleep(pinning.update_affinities(&processes)).await;
         }
+    }
+
+    async fn watch_former_catalog_nodes(launcher: Weak<Self>) {
+        while let Some(launcher) = launcher.upgrade() {
+            if !launcher.layout.borrow().voting_regions.is_empty() {
+                // The catalog may have no leader, and is asked again.
+                let _ = launcher.update_voting_regions().await;
+            }
+            drop(launcher);
+            sleep(MEMBERSHIP_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Keeps the next start from running the catalog nodes of removed regions that have left the catalog's group.
+    async fn update_voting_regions(&self) -> anyhow::Result<()> {
+        let region = self.layout.borrow().iterate_active_regions().next().context("no region remains")?.clone();
+        let connection =
+            Connection { client: Client::connect(&self.build_region_uri(&region)).await?, prints_json: false };
+        let reply = connection.run_admin_command(doc! {"describeCatalog": 1}).await?;
+        let is_member = |node: &&LocalNode| {
+            list_documents(&reply, "replicas").any(|replica| replica.get_str("node").ok() == Some(&node.name))
+        };
+        let _guard = self.growth_lock.lock().await;
+        let mut layout = self.layout.borrow_mut();
+        let regions =
+            Vec::from_iter(layout.iterate_former_catalog_nodes().filter(is_member).map(|node| node.region.clone()));
+        let previous_count = layout.voting_regions.len();
+        layout.voting_regions.retain(|region| regions.contains(region));
+        if layout.voting_regions.len() < previous_count { self.files.write_layout(&layout) } else { Ok(()) }
     }
 
     /// Returns the id and the role of each.
@@ -192,11 +227,12 @@ impl Launcher {
         self.update_description().map(|()| process)
     }
 
-    /// Keeps the next start from running the region's nodes.
+    /// Keeps the next start from running the region's stores and fronts.
     fn record_removal(&self, region: String) -> anyhow::Result<()> {
         let mut layout = self.layout.borrow_mut();
         if !layout.removed_regions.contains(&region) {
-            layout.removed_regions.push(region);
+            layout.removed_regions.push(region.clone());
+            layout.voting_regions.push(region);
         }
         self.files.write_layout(&layout)
     }

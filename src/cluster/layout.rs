@@ -56,6 +56,9 @@ pub struct Layout {
     /// They stay in `regions` and `nodes`, whose positions determine ids and ports.
     #[serde(default)]
     pub removed_regions: Vec<String>,
+    /// The removed regions whose catalog nodes may still be voters.
+    #[serde(default)]
+    pub voting_regions: Vec<String>,
     pub nodes: Vec<LocalNode>,
 }
 
@@ -91,6 +94,7 @@ impl Layout {
             store_thread_count: shape.store_threads.unwrap_or(NonZeroU8::MIN),
             regions: Vec::new(),
             removed_regions: Vec::new(),
+            voting_regions: Vec::new(),
             nodes: Vec::new(),
         };
         regions.iter().try_for_each(|region| layout.add_region(region))?;
@@ -156,6 +160,11 @@ impl Layout {
     /// Iterates over the nodes outside the removed regions.
     pub fn iterate_active_nodes(&self) -> impl Iterator<Item = &LocalNode> {
         self.nodes.iter().filter(|node| !self.removed_regions.contains(&node.region))
+    }
+
+    /// Iterates over the catalog nodes of `voting_regions`.
+    pub fn iterate_former_catalog_nodes(&self) -> impl Iterator<Item = &LocalNode> {
+        self.nodes.iter().filter(|node| node.role == NodeRole::Catalog && self.voting_regions.contains(&node.region))
     }
 
     pub fn iterate_active_regions(&self) -> impl Iterator<Item = &String> {

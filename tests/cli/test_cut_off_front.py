@@ -9,14 +9,13 @@ from harness import assert_promise, require_condition, run_cluster, run_hearthdb
 
 REGION = "us-east"
 DATABASE_NAMES = [f"user_{index}" for index in range(10)]
-NO_FAILOVER = pytest.mark.known_issue("The command line does not leave a cut-off front")
 
 
 @pytest.mark.parametrize(
     ("fault", "front_index"),
     [
-        pytest.param("isolation", 0, marks=NO_FAILOVER),
-        pytest.param("isolation", 1, marks=NO_FAILOVER),
+        pytest.param("isolation", 0),
+        pytest.param("isolation", 1),
         pytest.param("crash", 0, id="control"),
     ],
 )

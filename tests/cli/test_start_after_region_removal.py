@@ -23,14 +23,7 @@ def start_launcher(cluster: Cluster) -> str | None:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "is_catalog_node_dead",
-    [
-        pytest.param(True, marks=pytest.mark.known_issue("A local cluster omits a removed catalog node that votes")),
-        False,
-    ],
-    ids=["trigger", "control"],
-)
+@pytest.mark.parametrize("is_catalog_node_dead", [True, False], ids=["trigger", "control"])
 def test_start_after_removal_beside_dead_catalog_node(is_catalog_node_dead: bool) -> None:
     """ap-south is removed while the catalog node of eu-west is dead. Control: that node runs."""
     with run_cluster(arguments=["--fronts", 1, "--rtt-ms", "20-40"]) as cluster:

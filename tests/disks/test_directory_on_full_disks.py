@@ -19,13 +19,7 @@ READ_TIMEOUT_S = 15
 pytestmark = [
     pytest.mark.slow,
     pytest.mark.cluster_settings(region_count=3, arguments=("--store-threads", 1, *ARGUMENTS)),
-    pytest.mark.parametrize(
-        "is_full",
-        [
-            pytest.param(True, id="trigger", marks=pytest.mark.known_issue("A full region learns no new names")),
-            pytest.param(False, id="control"),
-        ],
-    ),
+    pytest.mark.parametrize("is_full", [True, False], ids=["trigger", "control"]),
 ]
 
 

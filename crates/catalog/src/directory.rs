@@ -19,7 +19,8 @@ use crate::quorum::{get_last_override_term, should_adopt_topology};
 use crate::reader::Reader;
 use crate::replica::Replica;
 use crate::rows::{
-    AWAITING_FIRST_PUSH_KEY, HISTORY_KEY, METADATA_KEY, TOPOLOGY_KEY, Table, decode_value, encode_value, read_value,
+    AWAITING_FIRST_PUSH_KEY, HISTORY_KEY, Layout, METADATA_KEY, TOPOLOGY_KEY, Table, decode_value, encode_value,
+    read_value,
 };
 use crate::startup::{LoadingService, ServiceLoader};
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
@@ -34,16 +35,20 @@ use hearthdb_storage::{ReadError, ReadMode, WriteBatch};
 use peers::Peers;
 use replicator::Replicator;
 use std::cmp::Ordering;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// A front that is further behind in the control feed reads its users again.
 const MAX_RECENT_CONTROL_BYTES: usize = 4 << 20;
+/// A proof ends with the change that reaches this size, so that it arrives in time at a front in another region.
+const MAX_PROOF_CHANGE_BYTES: usize = 64 << 10;
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(5);
 /// Beyond this the oldest lookup is discarded, and its caller times out.
 const MAX_HELD_LOOKUP_COUNT: usize = 1024;
+/// Leaves the front time for the directory's own response, if the other region has just failed.
+const FORWARDED_LOOKUP_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub type DirectoryService = LoadingService<DirectoryLoader>;
 
@@ -107,6 +112,8 @@ struct Directory {
     first_catalog_position: Option<(u64, u64)>,
     /// The callers, history numbers and keys of the lookups that wait while the directory may be outdated.
     held_lookups: VecDeque<(Caller, u64, Vec<EntryKey>)>,
+    /// The same for those that another region serves, because a full disk has stopped the names feed.
+    forwarded_lookups: BTreeMap<CallId, (Caller, u64, Vec<EntryKey>)>,
     next_tick_time: Instant,
 }
 
@@ -122,6 +129,27 @@ impl Directory {
         }
         self.peers.record_applied_sequence(state.get_sequences().control);
         self.applied_state = Arc::new(state);
+    }
+
+    /// Forwards the lookup if the directory has no space for names that another region or the catalog holds.
+    fn handle_lookup(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        caller: Caller,
+        history_number: u64,
+        keys: Vec<EntryKey>,
+    ) {
+        let names_sequence = self.applied_state.get_sequences().names;
+        if let Some(source) = self.replicators.names.find_newest_source(names_sequence, context.get_time())
+            && context.get_write_pressure() == WritePressure::DiskFull
+            && self.forwarded_lookups.len() < MAX_HELD_LOOKUP_COUNT
+        {
+            let request = Request::Directory(DirectoryRequest::Lookup { history_number, keys: keys.clone() });
+            let call = context.start_call(source, request, FORWARDED_LOOKUP_TIMEOUT);
+            self.forwarded_lookups.insert(call, (caller, history_number, keys));
+        } else {
+            self.respond_to_lookup(context, caller, history_number, keys);
+        }
     }
 
     fn respond_to_lookup(
@@ -168,27 +196,40 @@ impl Directory {
     }
 
     fn build_proof(&self, context: &dyn LeaderContext, history_number: u64, front_sequence: u64) -> RevocationProof {
-        let reset = || ControlUpdate::Reset(self.applied_state.topology.clone());
+        let applied_sequence = self.applied_state.get_sequences().control;
+        let (update, control_sequence) = match self.list_control_changes(front_sequence) {
+            Some((changes, sequence)) => (ControlUpdate::Changes(changes), sequence.min(applied_sequence)),
+            None => (ControlUpdate::Reset(self.applied_state.topology.clone()), applied_sequence),
+        };
+        let age = self.get_proof_age(context).filter(|_| control_sequence == applied_sequence);
         RevocationProof {
             history: HistoryTag::new(&self.applied_state.history, history_number),
-            control_sequence: self.applied_state.get_sequences().control,
-            age_us: self.get_proof_age(context).map(|age| age.as_micros() as u64),
-            update: self.list_control_changes(front_sequence).map_or_else(reset, ControlUpdate::Changes),
+            control_sequence,
+            age_us: age.map(|age| age.as_micros() as u64),
+            update,
             clock: if context.get_time() < self.clock_expiry_time { self.clock } else { CatalogClock::default() },
             majority_time_ms: context.get_expiry_time_ms(),
         }
     }
 
-    /// Returns the applied changes after `sequence`, if all are still in memory.
-    fn list_control_changes(&self, mut sequence: u64) -> Option<Vec<Change>> {
+    /// Returns the next applied changes after `sequence` and the number of the last one, if they are still in memory.
+    fn list_control_changes(&self, mut sequence: u64) -> Option<(Vec<Change>, u64)> {
         let batches = &self.recent_control_batches;
-        let mut changes = Vec::new();
+        let (mut changes, mut encoded_changes) = (Vec::new(), Vec::new());
         while sequence < self.applied_state.get_sequences().control {
-            let batch = &batches[batches.binary_search_by_key(&sequence, |batch| batch.previous_sequence).ok()?];
-            changes.extend(decode_value::<Vec<Change>>(&batch.changes).ok()?);
+            let batch = batches.get(batches.partition_point(|batch| batch.last_sequence <= sequence))?;
+            let seen_count = sequence.checked_sub(batch.previous_sequence)? as usize;
+            for change in decode_value::<Vec<Change>>(&batch.changes).ok()?.into_iter().skip(seen_count) {
+                if encoded_changes.len() >= MAX_PROOF_CHANGE_BYTES {
+                    return Some((changes, sequence));
+                }
+                change.write(&mut encoded_changes);
+                changes.push(change);
+                sequence += 1;
+            }
             sequence = batch.last_sequence;
         }
-        Some(changes)
+        Some((changes, sequence))
     }
 
     fn build_report(&self, context: &dyn LeaderContext, report: Report) -> Response {
@@ -399,7 +440,7 @@ impl ShardService for Directory {
         let state = &self.applied_state;
         match request {
             DirectoryRequest::Lookup { history_number, keys } => {
-                self.respond_to_lookup(context, caller, history_number, keys)
+                self.handle_lookup(context, caller, history_number, keys)
             }
             DirectoryRequest::GetProof { history_number, control_sequence } => {
                 let proof = self.build_proof(context, history_number, control_sequence);
@@ -441,9 +482,18 @@ impl ShardService for Directory {
 
     fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
         let response = if let Ok(Response::Directory(response)) = result { Some(response) } else { None };
+        if let Some((caller, history_number, keys)) = self.forwarded_lookups.remove(&call) {
+            return match response {
+                // The source has confirmed its own term.
+                Some(entries @ DirectoryResponse::Entries { .. }) => {
+                    context.send_response(caller, Response::Directory(entries))
+                }
+                _ => self.respond_to_lookup(context, caller, history_number, keys),
+            };
+        }
         if let Some(feed) = Feed::ALL.into_iter().find(|feed| self.replicators[*feed].owns_call(call)) {
             let min_page_sequence = self.proposed_state.get_min_snapshot_sequence(feed);
-            if let Some(page) = self.replicators[feed].finish_pull(response, min_page_sequence) {
+            if let Some(page) = self.replicators[feed].finish_pull(context.get_time(), response, min_page_sequence) {
                 metrics::counter!("hearthdb_directory_snapshot_rows_total").increment(page.rows.len() as u64);
                 self.propose_update(context, |state, writes| state.apply_page(writes, feed, page));
             }
@@ -479,7 +529,7 @@ impl ShardService for Directory {
             .flat_map(|proposal| proposal.callers)
             .map(|(caller, _)| caller)
             .chain(self.reader.into_callers())
-            .chain(self.held_lookups.into_iter().map(|(caller, ..)| caller))
+            .chain(self.held_lookups.into_iter().chain(self.forwarded_lookups.into_values()).map(|(caller, ..)| caller))
             .collect()
     }
 }

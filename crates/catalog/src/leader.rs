@@ -6,6 +6,7 @@
 //! - Memory depends on the operations in progress, not on the number of databases, users or queued moves.
 
 mod archives;
+mod blocked_queues;
 mod commands;
 mod databases;
 mod decided_moves;
@@ -110,6 +111,7 @@ struct Catalog {
     deferred_work: Vec<Work>,
     /// The queues whose `Work::StartMoves` is blocked.
     blocked_move_queues: FxHashSet<RegionPair>,
+    blocked_queues: blocked_queues::BlockedQueues,
     directory_waits: FxHashMap<RegionPair, moves::DirectoryWait>,
     /// Schemas are never deleted, so this one needs no read.
     last_used_schema: Option<Arc<str>>,
@@ -422,7 +424,7 @@ impl ShardService for Catalog {
     fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
         self.regions
             .iterate_divergence_merges()
-            .for_each(|(_, merge)| merge.handle_response(call, result.as_ref().ok()));
+            .for_each(|(_, merge)| merge.handle_response(context.get_time(), call, result.as_ref().ok()));
         match result {
             _ if self.lost_move_scan.owns_call(call) => self.handle_scan_response(context, call, result.ok()),
             _ if self.decided_moves.owns_call(call) => self.handle_probe_response(context, call, result.ok()),

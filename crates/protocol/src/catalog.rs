@@ -571,6 +571,24 @@ pub enum DirectoryRequest {
     ClaimHistory(HistoryClaim),
 }
 
+impl DirectoryRequest {
+    /// Returns whether the request or its response can occupy a slow link for longer than a proof or a heartbeat may wait.
+    pub fn is_bulk(&self) -> bool {
+        const MAX_INTERACTIVE_PUSH_BYTES: usize = 32 << 10;
+        match self {
+            Self::ReadFeed { .. } | Self::ReadSnapshot { .. } => true,
+            Self::Push(push) => push.count_batch_bytes() > MAX_INTERACTIVE_PUSH_BYTES,
+            _ => false,
+        }
+    }
+}
+
+impl FeedPush {
+    pub fn count_batch_bytes(&self) -> usize {
+        self.batches.control.iter().chain(&self.batches.names).map(|batch| batch.changes.len()).sum()
+    }
+}
+
 /// The history to which the sequence numbers of a message belong.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HistoryTag {

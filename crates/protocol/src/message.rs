@@ -119,6 +119,11 @@ impl Message {
     pub fn get_channel(&self) -> Channel {
         match self {
             Self::Request { request: Request::Transfer(request), .. } if request.is_bulk() => Channel::Bulk,
+            Self::Request { request: Request::Directory(request), .. } if request.is_bulk() => Channel::Bulk,
+            Self::Response {
+                response: Response::Directory(DirectoryResponse::Batches(_) | DirectoryResponse::SnapshotPage(_)),
+                ..
+            } => Channel::Bulk,
             Self::Replication(message) if message.is_bulk => Channel::Bulk,
             Self::Store(StoreMessage::SnapshotChunk(_)) => Channel::Bulk,
             Self::Store(StoreMessage::Segment { message: SegmentMessage::Contents { .. }, .. }) => Channel::Bulk,

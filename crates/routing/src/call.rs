@@ -14,7 +14,7 @@ use std::time::Duration;
 /// the caller still waits.
 const FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(4);
-/// A part of a move can take seconds on a slow link or in its target's queue, and its duplicate would delay the next one.
+/// A part of a move or of a feed can take seconds on a slow link or in its target's queue, and its duplicate would delay the next one.
 const BULK_RESEND_INTERVAL: Duration = Duration::from_secs(14);
 /// How long a replaced leader that has not crashed gets to respond with `NotLeader`, before it counts as lost.
 const REDIRECT_TIMEOUT: Duration = Duration::from_millis(250);

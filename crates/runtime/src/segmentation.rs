@@ -14,7 +14,9 @@ use crate::frame::{Frame, encode_frame};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use hearthdb_base::adaptive_window::AdaptiveWindow;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{DatabaseId, Instant, ShardId};
+use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, PerFeed};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::replication::{GroupMessage, MessageBody, ReplicationMessage};
@@ -83,6 +85,16 @@ fn list_payloads(message: &mut Message) -> Vec<&mut Bytes> {
                 | Response::TimedData(DataResponse::Executed { reply, .. }, ..),
             ..
         } => vec![reply],
+        Message::Request { request: Request::Directory(DirectoryRequest::Push(push)), .. } => {
+            let PerFeed { control, names } = &mut push.batches;
+            control.iter_mut().chain(names).map(|batch| &mut batch.changes).collect()
+        }
+        Message::Response { response: Response::Directory(DirectoryResponse::Batches(batches)), .. } => {
+            batches.iter_mut().map(|batch| &mut batch.changes).collect()
+        }
+        Message::Response { response: Response::Directory(DirectoryResponse::SnapshotPage(page)), .. } => {
+            page.rows.iter_mut().flat_map(|(key, value)| [key, value]).collect()
+        }
         Message::Replication(message) => {
             let appends = message.messages.iter_mut().filter_map(|message| match &mut message.body {
                 MessageBody::Append(append) => Some(append),
@@ -208,6 +220,20 @@ impl SendQueue {
                     | Response::TimedData(DataResponse::Executed { reply, .. }, ..),
                 ..
             } => reply.len(),
+            Message::Request { request: Request::Directory(DirectoryRequest::Push(push)), .. }
+                if is_version_5_active() =>
+            {
+                push.count_batch_bytes()
+            }
+            Message::Response { response: Response::Directory(response), .. } if is_version_5_active() => {
+                match response {
+                    DirectoryResponse::Batches(batches) => batches.iter().map(|batch| batch.changes.len()).sum(),
+                    DirectoryResponse::SnapshotPage(page) => {
+                        page.rows.iter().map(|(key, value)| key.len() + value.len()).sum()
+                    }
+                    _ => return None,
+                }
+            }
             Message::Request { request: Request::Transfer(request), .. } => {
                 let values = request.part.changes.iter().filter_map(|(_, value)| value.as_ref());
                 let byte_count = request.part.chunk.iter().chain(values).map(Bytes::len).sum();

@@ -130,6 +130,10 @@ impl ProofTracker {
                     lookups.invalidate_batches(caches.control_sequence + 1, |key| *key == change.key);
                     caches.apply_change(change);
                 }
+                if proof.age_us.is_none() {
+                    // The directory may have further changes, which did not fit.
+                    self.next_poll_time = now;
+                }
             }
             ControlUpdate::Reset(topology) => {
                 lookups.invalidate_batches(proof.control_sequence, |_| true);

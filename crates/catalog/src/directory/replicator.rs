@@ -3,6 +3,7 @@
 //! The catalog pushes each batch once. A directory that stays behind what it knows of pulls the rest: from the
 //! catalog, from another directory while the catalog is unresponsive, and as a snapshot if the feed has been trimmed.
 
+use crate::pull_timeout::PullTimeout;
 use crate::replica::Replica;
 use bytes::Bytes;
 use hearthdb_base::{Instant, ShardId};
@@ -13,10 +14,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
-const FEED_READ_TIMEOUT: Duration = Duration::from_secs(2);
-const SNAPSHOT_READ_TIMEOUT: Duration = Duration::from_secs(20);
 /// A source that has been unresponsive for this long is not queried.
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A pull is abandoned if its source has been unresponsive for this long, and another one is available.
+const PULL_SOURCE_TIMEOUT: Duration = Duration::from_secs(4);
 
 struct Source {
     sequence: u64,
@@ -44,6 +45,7 @@ pub struct Replicator {
     /// A source no longer had the batch after this number.
     trimmed_sequence: Option<u64>,
     pull: Option<Pull>,
+    timeout: PullTimeout,
 }
 
 impl Replicator {
@@ -54,6 +56,15 @@ impl Replicator {
 
     pub fn get_highest_known_sequence(&self) -> u64 {
         self.sources.values().map(|source| source.sequence).fold(self.announced_sequence, u64::max)
+    }
+
+    /// Returns the responsive source that is furthest ahead of `sequence`. Of equal ones, the catalog is the last choice.
+    pub fn find_newest_source(&self, sequence: u64, now: Instant) -> Option<ShardId> {
+        let sources = self
+            .sources
+            .iter()
+            .filter(|(_, source)| source.sequence > sequence && now - source.contact_time < SOURCE_TIMEOUT);
+        sources.max_by_key(|(shard, source)| (source.sequence, **shard != ShardId::CATALOG)).map(|(shard, _)| *shard)
     }
 
     pub fn handle_tick(&mut self) {
@@ -86,10 +97,13 @@ impl Replicator {
     /// Requests what follows `state`, unless nothing is overdue or a pull is in flight.
     pub fn start_pull(&mut self, context: &mut dyn LeaderContext, feed: Feed, state: &Replica) {
         let sequence = state.feeds[feed].log.sequence;
-        if self.pull.is_some() || sequence >= self.overdue_sequence {
+        let now = context.get_time();
+        let is_responsive = |source: &Source| now - source.contact_time < PULL_SOURCE_TIMEOUT;
+        let is_pulling =
+            self.pull.as_ref().is_some_and(|pull| self.sources.get(&pull.shard).is_some_and(is_responsive));
+        if is_pulling || sequence >= self.overdue_sequence {
             return;
         }
-        let now = context.get_time();
         let min_sequence = state.get_min_snapshot_sequence(feed);
         let next_key = state.feeds[feed].snapshot_load.as_ref().map(|load| load.next_key.clone());
         let start_key = next_key.or((self.trimmed_sequence == Some(sequence)).then(Bytes::new));
@@ -105,12 +119,11 @@ impl Replicator {
             .min_by_key(|(shard, source)| !is_preferred(**shard, source));
         let Some((&shard, _)) = source else { return };
         let history_number = state.history.get_number();
-        let (request, timeout) = match start_key {
-            Some(start_key) => {
-                (DirectoryRequest::ReadSnapshot { history_number, feed, start_key }, SNAPSHOT_READ_TIMEOUT)
-            }
-            None => (DirectoryRequest::ReadFeed { history_number, feed, after_sequence: sequence }, FEED_READ_TIMEOUT),
+        let request = match start_key {
+            Some(start_key) => DirectoryRequest::ReadSnapshot { history_number, feed, start_key },
+            None => DirectoryRequest::ReadFeed { history_number, feed, after_sequence: sequence },
         };
+        let timeout = self.timeout.start_call(now);
         self.pull =
             Some(Pull { call: context.start_call(shard, Request::Directory(request), timeout), shard, sequence });
     }
@@ -120,8 +133,14 @@ impl Replicator {
     }
 
     /// Ends the pull in flight. Returns the page, if it read one that is not older than `min_page_sequence`.
-    pub fn finish_pull(&mut self, response: Option<DirectoryResponse>, min_page_sequence: u64) -> Option<SnapshotPage> {
+    pub fn finish_pull(
+        &mut self,
+        now: Instant,
+        response: Option<DirectoryResponse>,
+        min_page_sequence: u64,
+    ) -> Option<SnapshotPage> {
         let Pull { shard, sequence, .. } = self.pull.take()?;
+        self.timeout.finish_call(now, response.is_some());
         match response {
             Some(DirectoryResponse::SnapshotPage(page)) if page.position.min_sequence >= min_page_sequence => {
                 return Some(page);

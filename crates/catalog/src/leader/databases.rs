@@ -231,6 +231,13 @@ impl Catalog {
             }
             (_, MoveBlocked(cause)) => {
                 let mut database = self.read_task_database(context, &task)?;
+                if let Some((_, target)) = task.get_move() {
+                    self.blocked_queues.record_blocked_move(
+                        (task.home.shard.region, target.region),
+                        cause,
+                        context.get_time(),
+                    );
+                }
                 self.tasks.repeat_step(call, format!("retrying, because {}", cause.message));
                 self.cancel_waiting_moves(context, &mut database, cause);
             }
@@ -260,6 +267,7 @@ impl Catalog {
         if is_own_move && is_rebalancing {
             metrics::counter!("hearthdb_catalog_rebalanced_databases_total").increment(1);
         }
+        self.blocked_queues.record_successful_move((task.home.shard.region, home.shard.region));
         self.record_new_home(&mut database, task.clone(), home);
         match &task.step {
             _ if is_own_move => self.end_running_move(context, &mut database, None),

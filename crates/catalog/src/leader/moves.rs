@@ -399,15 +399,21 @@ impl Catalog {
         Ok(())
     }
 
-    /// Returns the target of the database's first move, if that is queued and its `DirectoryWait` has timed out.
-    fn find_stalled_target(&self, database: &Database, now: Instant) -> Option<RegionId> {
-        let target = database.moves.first()?.to_region;
-        let wait = self.directory_waits.get(&(database.route.home.shard.region, target))?;
-        (now >= wait.deadline && self.tasks.find_task(database.route.database).is_none()).then_some(target)
+    /// Returns the target of the database's first move and its state, if that move is queued and its queue cannot advance.
+    fn find_stalled_target(&self, database: &Database, now: Instant) -> Option<(RegionId, String)> {
+        let target =
+            database.moves.first().filter(|_| self.tasks.find_task(database.route.database).is_none())?.to_region;
+        let regions = (database.route.home.shard.region, target);
+        if self.directory_waits.get(&regions).is_some_and(|wait| now >= wait.deadline) {
+            return Some((target, "accepts no data or is still loading".to_owned()));
+        }
+        let is_full = self.tasks.get_move_count(regions) >= self.max_running_moves_per_region_pair;
+        let reason = self.blocked_queues.find_reason(regions, now).filter(|_| is_full)?;
+        Some((target, format!("is unreachable or accepts no data ({reason})")))
     }
 
     /// Returns the outcome of a move, or one that waits for it. Stops waiting for a move that needs an unreachable
-    /// region, or whose queue has waited `DIRECTORY_WAIT_TIMEOUT` for a directory.
+    /// region, or whose queue is stalled.
     pub(super) fn await_move(
         &mut self,
         context: &mut dyn LeaderContext,
@@ -424,11 +430,11 @@ impl Catalog {
         let home_region = database.route.home.shard.region;
         let mut regions = [home_region].into_iter().chain(database.moves[..=index].iter().map(|other| other.to_region));
         let unreachable_region = regions.find(|region| !self.regions.is_reachable(*region, context.get_time()));
-        let Some(region) = unreachable_region.or(self.find_stalled_target(&database, context.get_time())) else {
+        let obstacle = unreachable_region.map(|region| (region, "is unreachable".to_owned()));
+        let Some((region, state)) = obstacle.or_else(|| self.find_stalled_target(&database, context.get_time())) else {
             return Ok(pending_outcome);
         };
 
-        let state = if unreachable_region.is_some() { "is unreachable" } else { "accepts no data or is still loading" };
         let reason = format!("region {:?} {state}", self.get_region_name(region));
         let message = format!("{reason}: the move of database {name:?} was rolled back");
         let cause = build_rejection(ErrorCode::FailedToSatisfyReadPreference, message);

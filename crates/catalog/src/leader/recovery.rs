@@ -22,6 +22,7 @@ pub mod lost_moves;
 pub mod lost_shards;
 
 use super::state::{Metadata, read_metadata};
+use crate::pull_timeout::PullTimeout;
 use crate::quorum::{find_majority_value, get_last_override_term};
 use crate::replica::Replica;
 use crate::rows::{HISTORY_KEY, METADATA_KEY, Table, encode_value, read_entry};
@@ -42,7 +43,6 @@ use std::time::Duration;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(200);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
-const PULL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Once a loss is evident, the directories outside the first majority get this long to report what only they hold.
 const REMAINING_REPORTS_TIMEOUT: Duration = Duration::from_secs(1);
 /// They get this long, once in a term, if the majority depends on a directory that was empty or is unverified. Longer
@@ -125,6 +125,7 @@ pub struct Recovery {
     metadata: Metadata,
     stage: Stage,
     report_summary: ReportSummary,
+    pull_timeout: PullTimeout,
     unverified_majority_deadline: Option<Instant>,
     /// The stage continues once this is applied.
     proposal: Option<ProposalId>,
@@ -237,6 +238,7 @@ impl Recovery {
             }
             Stage::Pulling { source, call: pull_call } if *pull_call == Some(call) => {
                 let source = *source;
+                self.pull_timeout.finish_call(context.get_time(), response.is_some());
                 self.finish_pull(context, source, response);
             }
             _ => {}
@@ -278,7 +280,8 @@ impl Recovery {
                     Some(start_key) => DirectoryRequest::ReadSnapshot { history_number, feed, start_key },
                     None => DirectoryRequest::ReadFeed { history_number, feed, after_sequence: state.log.sequence },
                 };
-                *call = Some(send_request(context, region, request, PULL_TIMEOUT));
+                let timeout = self.pull_timeout.start_call(context.get_time());
+                *call = Some(send_request(context, region, request, timeout));
             }
             _ => {}
         }

@@ -6,6 +6,7 @@
 //!
 //! # Invariants
 //! - No database gets a draining region as its home, except by a move that was queued before.
+//! - No user gets a draining region as its `autoCreateRegion`.
 //! - A leaving region is draining, and no route names it, in the catalog or in another region's directory. So a catalog
 //!   that has lost commits needs nothing from its shards.
 //! - Step 2 is final once a node has seen it, because the region's nodes then exit. A catalog that has lost it repeats it.

@@ -12,8 +12,8 @@ use crate::client::POLL_INTERVAL;
 use crate::quorum::{find_majority_among, find_majority_value};
 use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_protocol::catalog::{
-    CatalogClock, DirectoryPosition, DirectoryRequest, DirectoryResponse, FeedBatch, FeedPush, FeedSequences, History,
-    HistoryTag, PerFeed,
+    CatalogClock, DirectoryPosition, DirectoryRequest, DirectoryResponse, Feed, FeedBatch, FeedPush, FeedSequences,
+    History, HistoryTag, PerFeed,
 };
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
@@ -30,8 +30,35 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A directory that has been unresponsive for this long does not delay acknowledgements of the control feed.
 const SLOW_DIRECTORY_TIMEOUT: Duration = Duration::from_millis(750);
 const SHARD_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// Per feed and region. A directory that confirms its pushes more slowly pulls the further batches at its own pace.
+const MAX_UNCONFIRMED_PUSH_BYTES: usize = 2 << 20;
 /// A directory that is further behind loads a snapshot. This covers such a load at the highest rate of creates.
 const MAX_RETAINED_CHANGES: u64 = 20_000_000;
+
+/// The pushed batches of one feed that a directory has not reported as applied.
+#[derive(Default)]
+struct PushWindow {
+    /// The `last_sequence` and the size of each.
+    batches: VecDeque<(u64, usize)>,
+    size_bytes: usize,
+}
+
+impl PushWindow {
+    /// Adds those of `batches` that fit, and returns them. The directory has applied the feed up to `applied_sequence`.
+    fn admit_batches(&mut self, applied_sequence: u64, batches: &[FeedBatch]) -> Vec<FeedBatch> {
+        while let Some((_, size_bytes)) = self.batches.pop_front_if(|(sequence, _)| *sequence <= applied_sequence) {
+            self.size_bytes -= size_bytes;
+        }
+        let admit_batch = |batch: &FeedBatch| {
+            (self.size_bytes < MAX_UNCONFIRMED_PUSH_BYTES).then(|| {
+                self.batches.push_back((batch.last_sequence, batch.changes.len()));
+                self.size_bytes += batch.changes.len();
+                batch.clone()
+            })
+        };
+        batches.iter().map_while(admit_batch).collect()
+    }
+}
 
 #[derive(Default)]
 struct RegionLink {
@@ -45,6 +72,7 @@ struct RegionLink {
     /// Counts the pushes, so that the response to an earlier one does not replace that to a later one.
     push_count: u64,
     acknowledged_push_number: u64,
+    push_windows: PerFeed<PushWindow>,
     /// When the oldest push since the last response was sent.
     unresponsive_start_time: Option<Instant>,
     open_shards: Vec<ShardId>,
@@ -193,7 +221,9 @@ impl Regions {
             let receiver_number = if link.is_in_current_history { applied.history.get_number() } else { 0 };
             let push = FeedPush {
                 history: HistoryTag::new(&applied.history, receiver_number),
-                batches: batches.clone(),
+                batches: PerFeed::from_fn(|feed: Feed| {
+                    link.push_windows[feed].admit_batches(link.sequences[feed], &batches[feed])
+                }),
                 sequences: applied.get_sequences(),
                 trim_sequences,
                 clock: CatalogClock { position: command_position, generation: applied.generation },

@@ -157,7 +157,9 @@ impl Catalog {
                 Ok(Outcome { result: Err(rejection), conditions: [condition].into_iter().collect() })
             }
             (None, UserChange::Create { verifier, roles, auto_create_region }) => {
-                auto_create_region.as_ref().map(|region| self.find_region(region)).transpose()?;
+                if let Some(region) = auto_create_region {
+                    self.check_not_draining(self.find_region(region)?)?;
+                }
                 let sequence = self.insert_user(name, (**verifier).clone(), roles.clone(), auto_create_region.clone());
                 Ok(Outcome::new(Reply::Done, [Condition::InMajority(sequence)]))
             }
@@ -172,8 +174,10 @@ impl Catalog {
             (Some(old_user), _) => {
                 let position = self.get_next_names_position();
                 let user = build_updated_user(&old_user, change, &self.state.metadata.history, position);
-                if let UserChange::Update { auto_create_region: Some(Some(region)), .. } = change {
-                    self.find_region(region)?;
+                if let UserChange::Update { auto_create_region: Some(Some(region)), .. } = change
+                    && old_user.auto_create_region.as_ref() != Some(region)
+                {
+                    self.check_not_draining(self.find_region(region)?)?;
                 }
                 if let Some(count) = user.as_ref().map(|user| user.roles.len()).filter(|count| *count > MAX_ROLE_COUNT)
                 {

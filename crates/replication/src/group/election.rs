@@ -329,13 +329,27 @@ impl Group {
     fn lacks_commits_of_majority(&self) -> bool {
         let Role::Candidate(campaign) = &self.role else { return false };
         let has_missing_commit = |&&VoteReply { commit, commit_history_id, .. }: &&VoteReply| {
-            commit.index >= self.entries.get_base_index().max(1)
+            commit.index > 0
                 && !is_separated_by_override(commit.term, self.term)
-                && (!self.entries.contains_position(commit) || self.has_other_history(commit, commit_history_id))
+                && self.contradicts_commit(commit, commit_history_id)
         };
         let voters = &self.entries.get_membership().voters;
         voters.iter().filter_map(|node| campaign.replies.get(node)).filter(has_missing_commit).count()
             > voters.len() / 2
+    }
+
+    /// Of the truncated entries, the base still tells the highest term, and the history id since its last membership.
+    fn contradicts_commit(&self, commit: LogPosition, history_id: u64) -> bool {
+        let base = self.entries.get_base();
+        if commit.index >= base.position.index {
+            return !self.entries.contains_position(commit) || self.has_other_history(commit, history_id);
+        }
+        let registration_positions = base.membership.registrations.iter().map(|registration| registration.position);
+        let last_change = registration_positions.fold(base.membership.position, LogPosition::max);
+        if commit.index < last_change.index {
+            return commit.term > last_change.term;
+        }
+        !(last_change.term..=base.position.term).contains(&commit.term) || self.has_other_history(commit, history_id)
     }
 
     fn stop_as_diverged(&mut self, shared: &mut SharedGroupState) {

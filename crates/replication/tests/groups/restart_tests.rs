@@ -348,14 +348,14 @@ fn append_nothing_to_a_log_of_another_history_with_equal_terms() {
 }
 
 /// Runs the group on new disks. Returns the disk of C from before, which has a higher term.
-fn create_second_history(seed: u64, entry_count: usize) -> (Cluster, Disk) {
+fn create_second_history(seed: u64, first_entry_count: usize, entry_count: usize) -> (Cluster, Disk) {
     let mut cluster = Cluster::with_group(seed);
     for _ in 0..4 {
         [A, B, C].into_iter().for_each(|node| cluster.restart_node(node));
         cluster.wait_for_convergence(SHARD);
     }
     // Each entry stores the commit index of its time, so only a further entry shows a restarted C that it has commits.
-    cluster.commit_entries(SHARD, 1);
+    cluster.commit_entries(SHARD, first_entry_count);
     cluster.wait_for_convergence(SHARD);
     let first_disk = cluster.get_node(C).disk.copy_disk();
     [A, B, C].into_iter().for_each(|node| cluster.crash_node(node));
@@ -372,8 +372,9 @@ fn create_second_history(seed: u64, entry_count: usize) -> (Cluster, Disk) {
 
 #[test]
 fn elect_no_replica_whose_log_lacks_the_commits_of_a_restarted_majority() {
-    for seed in 0..10 {
-        let (mut cluster, first_disk) = create_second_history(seed, if seed % 2 == 0 { 3 } else { 30 });
+    // After 1,000 entries, the first history's log is truncated beyond all commits of the second.
+    for (seed, first_entry_count) in (0..10).map(|seed| (seed, 1)).chain((0..10).map(|seed| (2 * seed + 1, 1000))) {
+        let (mut cluster, first_disk) = create_second_history(seed, first_entry_count, if seed % 2 == 0 { 3 } else { 30 });
         cluster.kill_node(C);
         [A, B].into_iter().for_each(|node| cluster.restart_node(node));
         cluster.advance_time(1000);
@@ -391,7 +392,7 @@ fn elect_no_replica_whose_log_lacks_the_commits_of_a_restarted_majority() {
 #[test]
 fn stop_only_the_replica_that_returns_with_another_history_and_a_higher_term() {
     for seed in 0..10 {
-        let (mut cluster, first_disk) = create_second_history(seed, 30);
+        let (mut cluster, first_disk) = create_second_history(seed, 1, 30);
         cluster.replace_disk(C, first_disk);
         // If the leader has truncated its log, a snapshot replaces the whole replica instead.
         cluster.wait_until(|cluster| {

@@ -18,8 +18,9 @@ use crate::leader::state::Blocked;
 use crate::leader::tasks::Step;
 use crate::leader::users::merge_lost_user;
 use crate::leader::{Catalog, Work};
+use crate::pull_timeout::PullTimeout;
 use crate::rows::decode_value;
-use hearthdb_base::{DatabaseId, RegionId, ShardId};
+use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_protocol::catalog::{
     Change, DirectoryRequest, DirectoryResponse, Entry, EntryKey, Feed, FeedSequences, History, Route,
     STAGED_NAME_PREFIX, STAGING_LEASE, Schema, StagedName, build_recovered_name, split_id,
@@ -29,9 +30,7 @@ use hearthdb_protocol::service::LeaderContext;
 use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
-const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the time that merging takes from other requests.
 const MAX_CHANGES_PER_CALL: usize = 1024;
 
@@ -44,6 +43,7 @@ pub struct DivergenceMerge {
     read_sequences: FeedSequences,
     pub end_sequences: FeedSequences,
     call: Option<(CallId, Feed)>,
+    timeout: PullTimeout,
     changes: VecDeque<Change>,
     presence_queries: PresenceQueries,
     /// The databases whose lost creation was not repeated, because their first home does not know them. A later change
@@ -63,6 +63,7 @@ impl DivergenceMerge {
             read_sequences: fork_sequences,
             end_sequences,
             call: None,
+            timeout: PullTimeout::default(),
             changes: VecDeque::new(),
             presence_queries: PresenceQueries::default(),
             skipped_creations: FxHashSet::default(),
@@ -80,9 +81,10 @@ impl DivergenceMerge {
     }
 
     /// Ignores a `call` that is not this merge's.
-    pub fn handle_response(&mut self, call: CallId, response: Option<&Response>) {
+    pub fn handle_response(&mut self, now: Instant, call: CallId, response: Option<&Response>) {
         self.presence_queries.handle_response(call, response);
         let Some((_, feed)) = self.call.take_if(|(own_call, _)| *own_call == call) else { return };
+        self.timeout.finish_call(now, response.is_some());
         let batches = match response {
             Some(Response::Directory(DirectoryResponse::Batches(batches))) => &batches[..],
             Some(Response::Directory(DirectoryResponse::FeedTrimmed)) => &[],
@@ -112,7 +114,8 @@ impl Catalog {
             } else if let Some(feed) = merge.find_unread_feed().filter(|_| merge.call.is_none()) {
                 let (history_number, after_sequence) = (merge.history.get_number(), merge.read_sequences[feed]);
                 let request = Request::Directory(DirectoryRequest::ReadFeed { history_number, feed, after_sequence });
-                merge.call = Some((context.start_call(ShardId::for_directory(region), request, READ_TIMEOUT), feed));
+                let timeout = merge.timeout.start_call(context.get_time());
+                merge.call = Some((context.start_call(ShardId::for_directory(region), request, timeout), feed));
             }
         }
         merging_regions.into_iter().for_each(|region| self.run_work(context, Work::MergeLostChanges(region)));
