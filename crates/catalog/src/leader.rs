@@ -46,6 +46,7 @@ use hearthdb_protocol::topology::{NodeDescriptor, Topology};
 use hearthdb_storage::ReadMode;
 use ordering::CommandOrdering;
 use recovery::lost_moves::LostMoveScan;
+use recovery::lost_shard_moves::LostShardMoves;
 use recovery::lost_shards::LostShards;
 use region_removal::RegionRemoval;
 use regions::Regions;
@@ -102,6 +103,7 @@ struct Catalog {
     ordering: CommandOrdering,
     lost_move_scan: LostMoveScan,
     lost_shards: LostShards,
+    lost_shard_moves: LostShardMoves,
     reader: Reader,
     /// Work whose row the next read job fetches.
     unread_work: Vec<(RowKey, Work)>,
@@ -429,6 +431,7 @@ impl ShardService for Catalog {
             _ if self.lost_move_scan.owns_call(call) => self.handle_scan_response(context, call, result.ok()),
             _ if self.decided_moves.owns_call(call) => self.handle_probe_response(context, call, result.ok()),
             _ if self.lost_shards.owns_call(call) => self.lost_shards.handle_response(context, call, result.ok()),
+            _ if self.lost_shard_moves.owns_call(call) => self.lost_shard_moves.handle_response(call, result.ok()),
             Ok(Response::Lifecycle(response)) => self.run_work(context, Work::StepResponse { call, response }),
             Err(error) if self.tasks.find_caller(call).is_some() => self.tasks.repeat_step(call, error.to_string()),
             result => {

@@ -289,3 +289,26 @@ fn name_the_region_that_has_last_used_a_session() {
         assert_eq!(batch.results[0].last_region, expected, "index={index}");
     }
 }
+
+#[test]
+fn keep_the_claims_beside_shards_with_sparse_indexes() {
+    let mut region = Region::new();
+    (0..100).for_each(|offset| region.set_voters((1 << 19) + offset, &[0, 1, 2]));
+    let claims = Vec::from_iter((0..50_000).map(|serial| build_request(build_key(1000, serial), 1, 1, CLAIM)));
+    region.send_batch(0, REGION, 1, claims.clone());
+    assert_eq!(region.send_request(0, SessionRequest { action: SessionAction::Verify, ..claims[0] }).status, Granted);
+}
+
+#[test]
+fn copy_only_the_sessions_of_a_new_partition() {
+    hearthdb_base::cluster_version::set_thread_version(hearthdb_base::cluster_version::SUPPORTED_VERSIONS.max);
+    let mut region = Region::new();
+    let claims = Vec::from_iter((0..64).map(|bits| build_request(build_key(bits, 0), 1, 1, CLAIM)));
+    (0..3).for_each(|store| drop(region.send_batch(store, REGION, 1, claims.clone())));
+    region.set_voters(5, &[3, 4, 5]);
+    let table = &region.registries[&NodeId(3)].partitions[&5].table;
+    assert_eq!(
+        table.export_records(region.network.now).filter(|(_, record)| matches!(record, CopiedRecord::Claim(_))).count(),
+        8
+    );
+}

@@ -19,6 +19,7 @@
 
 pub mod divergence_merge;
 pub mod lost_moves;
+pub mod lost_shard_moves;
 pub mod lost_shards;
 
 use super::state::{Metadata, read_metadata};

@@ -124,6 +124,15 @@ impl DataShards {
                 database.unreleased_epochs.retain(|epoch| *epoch != source_epoch);
             }
             Discard { move_id } => database.partial_copies.retain(|id, target| (*id, *target) != (move_id, shard)),
+            LifecycleOperation::ResolveMove { source_epoch, attempts } => {
+                if let Some(home) = database.get_home().filter(|home| home.shard == shard && home.epoch > source_epoch)
+                {
+                    return LifecycleResponse::Moved(home);
+                }
+                if attempts.end.source_term == u64::MAX {
+                    database.partial_copies.retain(|_, target| *target != shard);
+                }
+            }
             _ => {}
         }
         LifecycleResponse::Done

@@ -339,6 +339,15 @@ fn drop_moving_database(lost_region: Option<u16>, is_decided: bool) {
     cluster.start_command(1, build_drop("journal"));
     cluster.run_for_ms(120_000);
     assert!(cluster.list_databases("journal", 10).is_empty(), "the dropped database keeps its name");
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.region_without_data_shards = None;
+    cluster.run_for_ms(30_000);
+    let databases = &cluster.data_shards.databases;
+    assert!(
+        databases.values().all(|database| database.get_home().is_none() && !database.has_unused_copy()),
+        "{databases:?}"
+    );
+    assert!((1..=2).all(|region| cluster.get_front(region).fenced_shards.is_empty()));
 }
 
 #[test]
@@ -348,18 +357,12 @@ fn a_drop_frees_the_name_of_a_moving_database() {
     }
 }
 
-/// An open bug:
-/// `journal/recovery/bugs.md#a-database-whose-unfinished-move-needs-a-lost-shard-cannot-be-dropped-open`.
 #[test]
-#[should_panic(expected = "the dropped database keeps its name")]
 fn a_drop_frees_the_name_of_a_database_whose_undecided_move_has_lost_its_source() {
     drop_moving_database(Some(1), false);
 }
 
-/// An open bug:
-/// `journal/recovery/bugs.md#a-database-whose-unfinished-move-needs-a-lost-shard-cannot-be-dropped-open`.
 #[test]
-#[should_panic(expected = "the dropped database keeps its name")]
 fn a_drop_frees_the_name_of_a_database_whose_decided_move_has_lost_its_target() {
     drop_moving_database(Some(2), true);
 }

@@ -374,7 +374,8 @@ fn create_second_history(seed: u64, first_entry_count: usize, entry_count: usize
 fn elect_no_replica_whose_log_lacks_the_commits_of_a_restarted_majority() {
     // After 1,000 entries, the first history's log is truncated beyond all commits of the second.
     for (seed, first_entry_count) in (0..10).map(|seed| (seed, 1)).chain((0..10).map(|seed| (2 * seed + 1, 1000))) {
-        let (mut cluster, first_disk) = create_second_history(seed, first_entry_count, if seed % 2 == 0 { 3 } else { 30 });
+        let (mut cluster, first_disk) =
+            create_second_history(seed, first_entry_count, if seed % 2 == 0 { 3 } else { 30 });
         cluster.kill_node(C);
         [A, B].into_iter().for_each(|node| cluster.restart_node(node));
         cluster.advance_time(1000);

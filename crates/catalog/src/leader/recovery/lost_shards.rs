@@ -9,6 +9,7 @@
 //! - A fence is removed only after the shard has executed all its deferred drops.
 //! - None of this depends on whether the shard is really lost.
 
+use super::lost_shard_moves::find_other_home;
 use crate::client::MAX_PROOF_AGE;
 use crate::leader::Catalog;
 use crate::leader::state::Blocked;
@@ -77,6 +78,10 @@ impl LostShards {
         self.fences.contains_key(&shard)
     }
 
+    pub fn is_unlisted(&self, shard: ShardId) -> bool {
+        self.has_state(shard, ShardState::Unlisted)
+    }
+
     pub fn owns_call(&self, call: CallId) -> bool {
         self.drop_calls.contains_key(&call) || self.list_calls.values().any(|(other, _)| *other == call)
     }
@@ -108,6 +113,14 @@ impl LostShards {
                 self.send_operation(context, DropCall { home, ..call }, LifecycleOperation::Drop);
                 self.send_operation(context, call, release);
             }
+            // The shard was an earlier home. It may have a prepared copy for `call.home`, which this request activates.
+            Some(Response::Lifecycle(LifecycleResponse::Moved(home))) if home.epoch < call.home.epoch => {
+                let operation = LifecycleOperation::Describe { epoch: call.home.epoch };
+                self.send_operation(context, call, operation);
+            }
+            Some(Response::Lifecycle(LifecycleResponse::Described(_))) => {
+                self.send_operation(context, call, LifecycleOperation::Drop)
+            }
             Some(Response::Lifecycle(
                 LifecycleResponse::Done | LifecycleResponse::NotHere | LifecycleResponse::Moved(_),
             )) => {}
@@ -133,8 +146,7 @@ fn is_waiting_for_home(task: &Task) -> bool {
 impl Catalog {
     pub(crate) fn has_creation_on_lost_shard(&self, route: &Route) -> bool {
         let is_creating = |task: &Task| matches!(task.step, Step::Create) && !task.is_dropping();
-        self.lost_shards.has_state(route.home.shard, ShardState::Unlisted)
-            && self.tasks.find_task(route.database).is_some_and(is_creating)
+        self.lost_shards.is_unlisted(route.home.shard) && self.tasks.find_task(route.database).is_some_and(is_creating)
     }
 
     /// Returns whether the stored `outcome` of `command` waits for a staged database's creation on an unlisted shard.
@@ -154,17 +166,22 @@ impl Catalog {
         }
         let is_lost = |task: &&Task| {
             task.is_dropping()
-                && is_waiting_for_home(task)
-                && self.lost_shards.has_state(task.home.shard, ShardState::Unlisted)
+                && (is_waiting_for_home(task) || find_other_home(task).is_some())
+                && self.lost_shards.is_unlisted(task.home.shard)
         };
         let mut tasks: Vec<_> = self.tasks.list_slow_tasks(now, Duration::ZERO).filter(is_lost).collect();
         tasks.sort_by_key(|task| task.id);
+        let mut moving_tasks = Vec::new();
         for task in Vec::from_iter(tasks.into_iter().take(MAX_DROPS_PER_TICK).cloned()) {
             // After a loss of commits, the database may have moved to a shard that the catalog has yet to read.
             if self.fence_shard(task.home.shard, now) && self.find_unread_source(task.home.shard.region).is_none() {
-                self.defer_drop(context, task)?;
+                match find_other_home(&task) {
+                    Some(_) => moving_tasks.push(task),
+                    None => self.defer_drop(context, task)?,
+                }
             }
         }
+        self.end_lost_moves(context, moving_tasks)?;
         for shard in Vec::from_iter(self.lost_shards.fences.keys().copied()) {
             if self.lost_shards.has_state(shard, ShardState::Led) {
                 self.run_deferred_drops(context, shard)?;
@@ -178,9 +195,11 @@ impl Catalog {
         if now < lost_shards.next_list_time {
             return;
         }
-        let tasks = self.tasks.list_slow_tasks(now, SLOW_STEP_AGE).filter(|task| is_waiting_for_home(task));
-        let mut shards =
-            BTreeSet::from_iter(tasks.map(|task| task.home.shard).chain(lost_shards.fences.keys().copied()));
+        let mut shards = BTreeSet::from_iter(lost_shards.fences.keys().copied());
+        for task in self.tasks.list_slow_tasks(now, SLOW_STEP_AGE) {
+            shards.extend(is_waiting_for_home(task).then_some(task.home.shard));
+            shards.extend(find_other_home(task).into_iter().flat_map(|other| [task.home.shard, other.shard]));
+        }
         // The fence of a removed region's shard is permanent.
         shards.retain(|shard| !self.state.metadata.topology.is_region_removed(shard.region));
         lost_shards.states.retain(|shard, _| shards.contains(shard));
@@ -200,7 +219,7 @@ impl Catalog {
     }
 
     /// Starts or advances the fence of `shard`, and returns whether it is in effect.
-    fn fence_shard(&mut self, shard: ShardId, now: Instant) -> bool {
+    pub(super) fn fence_shard(&mut self, shard: ShardId, now: Instant) -> bool {
         let fence = match self.lost_shards.fences.get(&shard) {
             None => {
                 tracing::warn!(%shard, "fencing a shard that its region does not list, to drop databases without it");
@@ -218,7 +237,11 @@ impl Catalog {
         false
     }
 
-    fn read_deferred_drop_count(&self, context: &mut dyn LeaderContext, shard: ShardId) -> Result<u64, Blocked> {
+    pub(super) fn read_deferred_drop_count(
+        &self,
+        context: &mut dyn LeaderContext,
+        shard: ShardId,
+    ) -> Result<u64, Blocked> {
         let entry = self.state.read_entry(context, &EntryKey::DeferredDropCount(shard))?;
         Ok(if let Some(Entry::DeferredDropCount(count)) = entry { count } else { 0 })
     }
@@ -229,14 +252,19 @@ impl Catalog {
     }
 
     /// Frees the name. The remainder is an entry and no task, because the shard may never return.
-    fn defer_drop(&mut self, context: &mut dyn LeaderContext, task: Task) -> Result<(), Blocked> {
+    pub(super) fn defer_drop(&mut self, context: &mut dyn LeaderContext, task: Task) -> Result<(), Blocked> {
         let Task { database, home, .. } = task;
         let index = self.read_deferred_drop_count(context, home.shard)?;
         // The sessions of `Step::Create` are still in the name's drop record.
         self.finish_drop(context, Task { sessions: Default::default(), ..task })?;
+        self.publish_deferred_drop(index, database, home);
+        Ok(())
+    }
+
+    /// `index` is the shard's count of deferred drops.
+    pub(super) fn publish_deferred_drop(&mut self, index: u64, database: DatabaseId, home: Home) {
         self.state.publish_entry(EntryKey::DeferredDrop(home.shard, index), Some(Entry::DeferredDrop(database, home)));
         self.publish_deferred_drop_count(home.shard, index + 1);
-        Ok(())
     }
 
     /// Sends the last batch of the deferred drops of `shard`, and deletes their entries once it has executed them.
