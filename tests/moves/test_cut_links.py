@@ -117,7 +117,6 @@ def test_waiting_move_during_a_wave_on_a_cut_link(small_cluster: Cluster, queued
 
 @pytest.mark.slow
 @pytest.mark.cluster_settings(region_count=3)
-@pytest.mark.known_issue("A write that is redirected to a cut-off region gets 6 instead of 133")
 @pytest.mark.parametrize("has_stale_route", [True, False], ids=["trigger", "control"])
 def test_write_redirected_to_a_cut_off_region(small_cluster: Cluster, has_stale_route: bool) -> None:
     """A write that is sent long after its home was cut off gets 133, also through a front that has the previous home.

@@ -27,6 +27,7 @@ use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::topology::Topology;
 use lookups::{Lookups, Purpose};
 use proof::ProofTracker;
+use rustc_hash::FxHashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +83,9 @@ pub enum DirectoryEvent {
     FencedShardsChanged(Vec<ShardId>),
 }
 
+/// A discarded entry costs one more delivery of a write.
+const MAX_VERIFIED_HOME_COUNT: usize = 200_000;
+
 pub struct DirectoryClient {
     caches: Caches,
     lookups: Lookups,
@@ -89,6 +93,8 @@ pub struct DirectoryClient {
     proof: ProofTracker,
     correlation_id_count: u64,
     has_found_other_cluster: bool,
+    /// The databases whose homes have responded during the current outage of a region, and so are not in that region.
+    verified_homes: FxHashSet<DatabaseId>,
 }
 
 impl DirectoryClient {
@@ -101,6 +107,7 @@ impl DirectoryClient {
             proof: ProofTracker::new(region),
             correlation_id_count: 0,
             has_found_other_cluster: false,
+            verified_homes: FxHashSet::default(),
         }
     }
 
@@ -125,6 +132,22 @@ impl DirectoryClient {
         self.has_found_other_cluster.then_some(
             "the stores hold the data of another cluster than the one that this front has served; start the front again",
         )
+    }
+
+    /// Returns whether the cached route of `database` may hide a move into an unreachable region. `has_outage` says
+    /// whether there is one.
+    pub fn needs_home_check(&mut self, database: DatabaseId, has_outage: bool) -> bool {
+        if !has_outage && !self.verified_homes.is_empty() {
+            self.verified_homes = FxHashSet::default();
+        }
+        has_outage && !self.verified_homes.contains(&database)
+    }
+
+    pub fn record_verified_home(&mut self, database: DatabaseId) {
+        if self.verified_homes.len() >= MAX_VERIFIED_HOME_COUNT {
+            self.verified_homes.clear();
+        }
+        self.verified_homes.insert(database);
     }
 
     pub fn get_cached_route(&self, name: &str) -> Option<Route> {

@@ -370,6 +370,11 @@ impl<T> Router<T> {
         self.regions.iter().find(|known| known.id == region).is_none_or(Region::is_reachable)
     }
 
+    /// Returns whether some region of the topology is unreachable.
+    pub fn has_unreachable_region(&self) -> bool {
+        self.regions.iter().any(|known| !known.is_reachable() && self.topology.get_region(known.id).is_some())
+    }
+
     /// Returns whether `region` is unreachable, but for no longer than a restart of its stores takes.
     pub fn may_region_be_restarting(&self, region: RegionId) -> bool {
         self.regions.iter().any(|known| known.id == region && known.may_be_restarting())

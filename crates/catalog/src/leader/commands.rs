@@ -127,6 +127,11 @@ impl Catalog {
             self.authorize_user_change(context, actor, name, change)?;
         }
         let Some(name) = command.get_ordered_name() else { return self.execute_command(context, command) };
+        let is_change_expected = self.ordering.expects_change(&name);
+        let has_no_effect = is_change_expected && self.has_no_effect(context, &name, command)?;
+        if has_no_effect && !order.is_reserved {
+            return defer_command("an earlier command on the same name is in progress".to_owned());
+        }
         let must_wait = match self.ordering.admit_command(&name, order) {
             Admission::Execute => false,
             Admission::Wait => true,
@@ -137,6 +142,9 @@ impl Catalog {
                 self.ordering.has_reservation(&name, u64::MAX)
             }
             Admission::Conflict => {
+                if !order.skips_reservation && !self.has_no_effect(context, &name, command)? {
+                    self.ordering.expect_change(name.clone(), context.get_time());
+                }
                 let order = self.ordering.reserve_position(name, order, context.get_time());
                 return Ok(Outcome::new(Reply::Resubmit(order), []));
             }
@@ -152,6 +160,9 @@ impl Catalog {
             "a command has written before a read that blocked, so it cannot be repeated: name={name:?}"
         );
         if matches!(result, Ok(_) | Err(Failure::Rejected(_))) {
+            if is_change_expected && !has_no_effect {
+                self.ordering.end_expectation(&name);
+            }
             self.ordering.record_command(name, order);
         }
         result

@@ -9,6 +9,7 @@
 //! - Positions are in memory only. Those of a new leader are above all earlier ones, which therefore conflict.
 //!   Stored positions could not be trusted: a leader cannot tell whether its disk lacks a command that changed no feed.
 //! - Reserved positions of one name run in order, so a stream of commands cannot starve another command.
+//! - A command that changes nothing waits for the repetition of a refused change of its name, for up to `REPETITION_TIMEOUT`.
 
 use hearthdb_base::Instant;
 use hearthdb_protocol::catalog::{CommandOrder, EntryKey};
@@ -18,6 +19,8 @@ use std::time::Duration;
 
 /// Longer than a commit of the catalog and a round trip to a front in any region.
 const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A driver needs up to four round trips to log in again and repeat a command.
+const REPETITION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The positions of between one and two times this many names are retained.
 const MAX_RECENT_NAMES: usize = 200_000;
 
@@ -40,6 +43,8 @@ pub struct CommandOrdering {
     max_discarded_position: u64,
     /// When each unused reservation expires.
     reservations: BTreeMap<(EntryKey, u64), Instant>,
+    /// Until when the repetition of a refused change of each name is expected.
+    expected_changes: FxHashMap<EntryKey, Instant>,
 }
 
 impl CommandOrdering {
@@ -58,6 +63,19 @@ impl CommandOrdering {
 
     pub fn has_reservation(&self, name: &EntryKey, end_position: u64) -> bool {
         self.reservations.range((name.clone(), 0)..(name.clone(), end_position)).next().is_some()
+    }
+
+    pub fn expect_change(&mut self, name: EntryKey, now: Instant) {
+        // An expectation is not extended, so a series of abandoned commands holds no other one for longer.
+        self.expected_changes.entry(name).or_insert(now + REPETITION_TIMEOUT);
+    }
+
+    pub fn expects_change(&self, name: &EntryKey) -> bool {
+        self.expected_changes.contains_key(name)
+    }
+
+    pub fn end_expectation(&mut self, name: &EntryKey) {
+        self.expected_changes.remove(name);
     }
 
     pub fn admit_command(&self, name: &EntryKey, order: CommandOrder) -> Admission {
@@ -109,6 +127,7 @@ impl CommandOrdering {
 
     pub fn expire_reservations(&mut self, now: Instant) {
         self.reservations.retain(|_, expiry_time| *expiry_time > now);
+        self.expected_changes.retain(|_, expiry_time| *expiry_time > now);
     }
 
     fn release_reservation(&mut self, name: EntryKey, order: CommandOrder) -> EntryKey {

@@ -280,7 +280,11 @@ impl FrontWorker {
             self.metrics.remote_requests.increment(1);
         }
         if let DataOperation::Write { term, .. } = &mut operation.action {
-            *term = self.router.get_leader_term(shard);
+            // A redirect does not prove that no duplicate of the request ran before the move. So if the new home may be
+            // unreachable, where the outcome could not be looked up, term 0 asks the home first.
+            let needs_check = !operation.delivery.was_sent
+                && self.directory.needs_home_check(route.database, self.router.has_unreachable_region());
+            *term = if needs_check { 0 } else { self.router.get_leader_term(shard) };
             operation.delivery.write_deliveries.record_call(&route, *term, self.now);
         }
         // A write with a term and a commit are normally confirmed by their log entry, so their responses need no term
@@ -318,7 +322,10 @@ impl FrontWorker {
         operation.delivery.was_sent |= !matches!(
             (&result, &operation.action),
             (Err(CallError::NotSent), _)
-                | (Ok(Response::Data(DataResponse::StaleTerm)), DataOperation::Write { term: 0, .. })
+                | (
+                    Ok(Response::Data(DataResponse::StaleTerm | DataResponse::Moved(_) | DataResponse::NotHere)),
+                    DataOperation::Write { term: 0, .. }
+                )
         );
         if (has_unacknowledged_delivery
             || matches!(result, Ok(Response::Data(DataResponse::Executed { .. } | DataResponse::Replayed { .. }))))
@@ -395,6 +402,7 @@ impl FrontWorker {
                 self.send_operation(context, operation, route);
             }
             DataResponse::StaleTerm => {
+                self.directory.record_verified_home(route.database);
                 // The write keeps its position in the new leader's backlog.
                 if let DataOperation::Write { statement, term: 1.., .. } = &mut operation.action {
                     statement.wait_ms = 0;
