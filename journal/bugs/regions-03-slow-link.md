@@ -7,7 +7,7 @@
 **Cause.** A pull of 1 MiB had a fixed timeout of 2 s and was resent after 1 s. The late response was discarded, and requested again. The fronts' polls of
 other regions did the same with up to 4 MiB. All of it delayed the proofs and heartbeats on the same connections.
 
-**Fix.** The timeout of a pull doubles until a response fits, also for snapshots, the catalog's recovery and the merge of a diverged directory. Pulls and
+**Fix.** The timeout of a pull grows eightfold until a response fits, also for snapshots, a front's polls of other regions, the catalog's recovery and the merge of a diverged directory. Pulls and
 large pushes use the bulk connections, in segments from cluster version 5, where a resend adds no second response. The catalog pushes at most 2 MiB of a
 feed ahead of a directory. A proof carries 64 KiB of changes, proves nothing if more remain, and is polled again at once.
 

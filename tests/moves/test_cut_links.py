@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -26,9 +27,10 @@ MOVE_TIMEOUT_S = 40
 
 
 class SlowInboundNetwork(ProxiedNetwork):
-    """With `is_slow`, each connection carries at most `CONNECTION_BYTES_PER_SECOND` into `SLOW_REGION`."""
+    """With `is_slow`, each connection carries at most `bytes_per_second` into `SLOW_REGION`."""
 
     is_slow = False
+    bytes_per_second = CONNECTION_BYTES_PER_SECOND
     limited_byte_count = 0
 
     async def copy_stream(
@@ -39,7 +41,7 @@ class SlowInboundNetwork(ProxiedNetwork):
         with contextlib.suppress(OSError), contextlib.closing(writer):
             while data := await reader.read(1 << 13):
                 if is_inbound and self.is_slow:
-                    send_time = max(send_time, time.monotonic() - 0.01) + len(data) / CONNECTION_BYTES_PER_SECOND
+                    send_time = max(send_time, time.monotonic() - 0.01) + len(data) / self.bytes_per_second
                     self.limited_byte_count += len(data)
                     await asyncio.sleep(send_time - time.monotonic())
                 writer.write(data)
@@ -132,3 +134,27 @@ def test_write_redirected_to_a_cut_off_region(small_cluster: Cluster, has_stale_
     time.sleep(OUTAGE_DETECTION_S)
     status = capture_status(entries.insert_one, {})
     assert_promise(getattr(status, "code", None) == 133, f"status={status}")
+
+
+@pytest.mark.slow
+@pytest.mark.cluster_settings(region_count=3)
+def test_region_loads_large_schemas_on_a_very_slow_link(small_cluster: Cluster) -> None:
+    """A region that has missed three schemas of 400 KB serves again at 50 KB/s, where one of them takes 8 s."""
+    network, admin = SlowInboundNetwork(small_cluster), small_cluster.client.admin
+    entries = small_cluster.create_database(SLOW_REGION).entries
+    entries.insert_one({})
+    small_cluster.isolate_target(SLOW_REGION)
+    time.sleep(MIN_PARTITION_S)
+    for index in range(3):
+        validator = {"note": {"$ne": secrets.token_hex(200_000)}}
+        admin.command("applySchema", f"schema_{index}", collections={"entries": {"validator": validator}})
+    network.is_slow, network.bytes_per_second = True, 50_000
+    small_cluster.heal_network()
+
+    def has_caught_up() -> bool:
+        regions = admin.command("describeCatalog")["regions"]
+        return all(not any(region["lag"].values()) for region in regions) and capture_status(entries.find_one) == "ok"
+
+    is_serving = poll_until(has_caught_up, 120, 0.5)
+    print(f"received_kib={network.limited_byte_count >> 10}")
+    assert is_serving

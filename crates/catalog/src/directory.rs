@@ -44,6 +44,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RECENT_CONTROL_BYTES: usize = 4 << 20;
 /// A proof ends with the change that reaches this size, so that it arrives in time at a front in another region.
 const MAX_PROOF_CHANGE_BYTES: usize = 64 << 10;
+const MAX_LARGE_PROOF_CALLER_COUNT: usize = 256;
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(5);
 /// Beyond this the oldest lookup is discarded, and its caller times out.
 const MAX_HELD_LOOKUP_COUNT: usize = 1024;
@@ -106,6 +107,8 @@ struct Directory {
     /// The newest proposed batches of the control feed, which fronts poll.
     recent_control_batches: VecDeque<FeedBatch>,
     recent_control_bytes: usize,
+    /// The last polls that got `MAX_PROOF_CHANGE_BYTES` or more. A response to their resends would occupy a slow link again.
+    large_proof_callers: VecDeque<Caller>,
     clock: CatalogClock,
     clock_expiry_time: Instant,
     /// The catalog's history number and control sequence in its first push to this leader in that history.
@@ -442,8 +445,14 @@ impl ShardService for Directory {
             DirectoryRequest::Lookup { history_number, keys } => {
                 self.handle_lookup(context, caller, history_number, keys)
             }
+            DirectoryRequest::GetProof { .. } if self.large_proof_callers.contains(&caller) => {}
             DirectoryRequest::GetProof { history_number, control_sequence } => {
                 let proof = self.build_proof(context, history_number, control_sequence);
+                if matches!(&proof.update, ControlUpdate::Changes(changes) if !changes.is_empty() && encode_value(changes).len() >= MAX_PROOF_CHANGE_BYTES)
+                {
+                    self.large_proof_callers.push_front(caller);
+                    self.large_proof_callers.truncate(MAX_LARGE_PROOF_CALLER_COUNT);
+                }
                 context.send_unconfirmed_response(caller, Response::Directory(DirectoryResponse::Proof(proof)));
             }
             DirectoryRequest::GetPosition { history_number } => {

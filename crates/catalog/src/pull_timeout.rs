@@ -1,7 +1,7 @@
-//! The timeout of the calls that read a feed or a snapshot from another region, whose link may have any speed.
+//! The timeout of the calls that read a feed, a snapshot or a proof from another region, whose link may have any speed.
 //!
 //! A response that arrives after its call's timeout is discarded, and the next call requests the same bytes. So the
-//! timeout doubles until a response fits, also behind the discarded ones.
+//! timeout grows until a response fits, also behind the discarded ones.
 
 use hearthdb_base::Instant;
 use std::time::Duration;
@@ -9,6 +9,8 @@ use std::time::Duration;
 /// A lost request or response delays a pull on a fast link by this long.
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_hours(1);
+/// Each timeout wastes one response, so it grows quickly.
+const GROWTH_FACTOR: u32 = 8;
 /// The next call may take this many times as long as the last successful one.
 const DURATION_FACTOR: u32 = 4;
 
@@ -29,9 +31,9 @@ impl PullTimeout {
     pub fn finish_call(&mut self, now: Instant, has_response: bool) {
         let duration = now - self.start_time;
         if has_response {
-            self.timeout = (duration * DURATION_FACTOR).max(self.timeout / 2);
+            self.timeout = (duration * DURATION_FACTOR).max(self.timeout / DURATION_FACTOR);
         } else if duration >= self.timeout {
-            self.timeout *= 2;
+            self.timeout *= GROWTH_FACTOR;
         }
     }
 }

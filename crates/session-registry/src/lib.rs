@@ -306,7 +306,7 @@ impl SessionRegistry {
         let partition = self.map.get_partition(index).expect("adopt_map keeps only the partitions of the map");
         let OwnPartition { table, recovery, .. } = self.partitions.get_mut(&index).expect("a recovery has a partition");
         if let Some(recovery) =
-            recovery.take_if(|recovery| recovery.advance_recovery(context, &self.map, partition, table))
+            recovery.take_if(|recovery| recovery.advance_recovery(context, &self.map, partition, table, self.recovery_indexes.len()))
         {
             self.recovery_indexes.remove(&recovery.get_id());
         }

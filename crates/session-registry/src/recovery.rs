@@ -19,9 +19,9 @@ use hearthdb_protocol::worker::Context;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Doubles with each resend, so that the requests of thousands of partitions do not outrun their source.
-const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(90);
-const MAX_RESEND_INTERVAL: Duration = Duration::from_millis(690);
+/// The interval grows by this much per `RECOVERIES_PER_RESEND_INTERVAL`, so that resends do not outrun their source.
+const RESEND_INTERVAL: Duration = Duration::from_millis(90);
+const RECOVERIES_PER_RESEND_INTERVAL: usize = 512;
 /// After this long without a page, a recovery no longer delays the store's readiness or other stores' copies.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A source discards a snapshot that was not requested for this long.
@@ -30,7 +30,7 @@ const PAGE_RECORD_COUNT: usize = 2048;
 
 /// The state of the copy from one voter.
 enum Import {
-    Running { position: CopyPosition, request_time: Instant, resend_interval: Duration },
+    Running { position: CopyPosition, request_time: Instant },
     Complete { horizon: Horizon, is_partial: bool },
 }
 
@@ -94,14 +94,16 @@ impl Recovery {
             }
     }
 
-    /// Requests the missing pages. Returns whether the recovery has ended.
+    /// Requests the missing pages. The worker runs `recovery_count` recoveries. Returns whether the recovery has ended.
     pub fn advance_recovery(
         &mut self,
         context: &mut dyn Context,
         map: &PartitionMap,
         partition: &Partition,
         table: &mut SessionTable,
+        recovery_count: usize,
     ) -> bool {
+        let resend_interval = RESEND_INTERVAL * recovery_count.div_ceil(RECOVERIES_PER_RESEND_INTERVAL) as u32;
         let (is_split, now) = (matches!(self.cause, RecoveryCause::Split), context.get_time());
         let source = map.find_parent(partition.shard.index).filter(|_| is_split).unwrap_or(partition);
         let mut voters = source.voters.clone();
@@ -111,19 +113,13 @@ impl Recovery {
             nodes.extend(former_voters.iter().chain(new_voters).copied().filter(|node| !voters.contains(node)));
         }
         for &node in &nodes {
-            let (position, resend_interval) = match self.imports.get(&(source.shard, node)) {
+            let position = match self.imports.get(&(source.shard, node)) {
                 Some(Import::Complete { .. }) => continue,
-                Some(&Import::Running { request_time, resend_interval, .. })
-                    if now - request_time < resend_interval =>
-                {
-                    continue;
-                }
-                Some(&Import::Running { position, resend_interval, .. }) => {
-                    (position, (2 * resend_interval).min(MAX_RESEND_INTERVAL))
-                }
-                None => (CopyPosition::default(), MIN_RESEND_INTERVAL),
+                Some(&Import::Running { request_time, .. }) if now - request_time < resend_interval => continue,
+                Some(&Import::Running { position, .. }) => position,
+                None => CopyPosition::default(),
             };
-            self.request_page(context, source.shard, node, position, resend_interval);
+            self.request_page(context, source.shard, node, position);
         }
         // A partial copy would limit the coverage, so it counts only once the former voters have timed out.
         let copies = voters.iter().filter_map(|node| self.find_copy(source.shard, *node));
@@ -166,7 +162,6 @@ impl Recovery {
         source: ShardId,
         node: NodeId,
         position: CopyPosition,
-        resend_interval: Duration,
     ) {
         // Stores that have become voters together would otherwise wait for each other.
         let accepts_partial_copy =
@@ -179,7 +174,7 @@ impl Recovery {
         });
         context.send_message(Address { node, worker: source.worker }, &message);
         self.imports
-            .insert((source, node), Import::Running { position, request_time: context.get_time(), resend_interval });
+            .insert((source, node), Import::Running { position, request_time: context.get_time() });
     }
 
     pub fn handle_page(&mut self, context: &mut dyn Context, node: NodeId, page: CopyPage, table: &mut SessionTable) {
@@ -192,7 +187,7 @@ impl Recovery {
         let records = page.records.into_iter().filter(|(session, _)| is_in_subtree(*session, self.index));
         records.for_each(|(session, record)| table.import_record(session, record, now));
         match page.next_position {
-            Some(position) => self.request_page(context, page.request.source, node, position, MIN_RESEND_INTERVAL),
+            Some(position) => self.request_page(context, page.request.source, node, position),
             None => {
                 let horizon = compute_horizon(now, page.coverage);
                 self.imports.insert(key, Import::Complete { horizon, is_partial: page.is_partial });

@@ -5,15 +5,17 @@
 use super::StartCall;
 use super::caches::Caches;
 use super::lookups::Lookups;
+use crate::pull_timeout::PullTimeout;
 use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_protocol::catalog::{CatalogClock, ControlUpdate, DirectoryRequest, DirectoryResponse};
 use hearthdb_protocol::message::{CallId, Request, Response};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A front serves only while its proof is younger than this.
 pub const MAX_PROOF_AGE: Duration = Duration::from_secs(8);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCAL_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without a proof from the local directory, the front also polls the other regions.
 const LOCAL_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_GENERATION_AGE: Duration = Duration::from_secs(5);
@@ -33,6 +35,8 @@ pub struct ProofTracker {
     next_poll_time: Instant,
     /// At most one for each region.
     polls: Vec<Poll>,
+    /// One change can take longer than `LOCAL_POLL_TIMEOUT` on the link from another region.
+    remote_timeouts: BTreeMap<RegionId, PullTimeout>,
     clock: CatalogClock,
     /// The highest position in a reply to a command.
     reply_position: u64,
@@ -50,6 +54,7 @@ impl ProofTracker {
             failover_time: None,
             next_poll_time: Instant::default(),
             polls: Vec::new(),
+            remote_timeouts: BTreeMap::new(),
             clock: CatalogClock::default(),
             reply_position: 0,
             generation_expiry_time: Instant::default(),
@@ -95,7 +100,11 @@ impl ProofTracker {
             if self.polls.iter().all(|poll| poll.region != region) {
                 let (history_number, control_sequence) = (caches.history.get_number(), caches.control_sequence);
                 let request = DirectoryRequest::GetProof { history_number, control_sequence };
-                let call = start_call(ShardId::for_directory(region), Request::Directory(request), POLL_TIMEOUT);
+                let timeout = match region == self.local_region {
+                    true => LOCAL_POLL_TIMEOUT,
+                    false => self.remote_timeouts.entry(region).or_default().start_call(now),
+                };
+                let call = start_call(ShardId::for_directory(region), Request::Directory(request), timeout);
                 self.polls.push(Poll { call, region, send_time: now });
             }
         }
@@ -113,6 +122,7 @@ impl ProofTracker {
     ) {
         let Some(poll_index) = self.polls.iter().position(|poll| poll.call == call) else { return };
         let poll = self.polls.swap_remove(poll_index);
+        self.remote_timeouts.entry(poll.region).and_modify(|timeout| timeout.finish_call(now, response.is_some()));
         let Some(Response::Directory(DirectoryResponse::Proof(proof))) = response else { return };
         if proof.majority_time_ms > 0 {
             self.majority_time = Some((proof.majority_time_ms, now));

@@ -306,7 +306,8 @@ fn combine_small_messages_from_a_front_to_the_workers_of_a_store() {
     let _guard = COUNTER_LOCK.lock();
     let worker_count = NonZeroU8::new(10).unwrap();
     let store = TestNode::start(NodeOptions { worker_count, ..build_announcing_options("store") });
-    let count_relayed_writes = || store.read_counter("hearthdb_peer_relayed_writes_total");
+    let initial_count = store.read_counter("hearthdb_peer_relayed_writes_total");
+    let count_relayed_writes = || store.read_counter("hearthdb_peer_relayed_writes_total") - initial_count;
     let build_payloads = |count, length| Vec::from_iter((0..count).map(|worker| vec![worker; length]));
     let start_sender = |options| {
         let (sender, descriptor) = (TestNode::start(options), store.descriptor.clone());
