@@ -305,9 +305,9 @@ impl SessionRegistry {
     fn advance_recovery(&mut self, context: &mut dyn Context, index: u32) {
         let partition = self.map.get_partition(index).expect("adopt_map keeps only the partitions of the map");
         let OwnPartition { table, recovery, .. } = self.partitions.get_mut(&index).expect("a recovery has a partition");
-        if let Some(recovery) =
-            recovery.take_if(|recovery| recovery.advance_recovery(context, &self.map, partition, table, self.recovery_indexes.len()))
-        {
+        if let Some(recovery) = recovery.take_if(|recovery| {
+            recovery.advance_recovery(context, &self.map, partition, table, self.recovery_indexes.len())
+        }) {
             self.recovery_indexes.remove(&recovery.get_id());
         }
     }

@@ -156,13 +156,7 @@ impl Recovery {
         })
     }
 
-    fn request_page(
-        &mut self,
-        context: &mut dyn Context,
-        source: ShardId,
-        node: NodeId,
-        position: CopyPosition,
-    ) {
+    fn request_page(&mut self, context: &mut dyn Context, source: ShardId, node: NodeId, position: CopyPosition) {
         // Stores that have become voters together would otherwise wait for each other.
         let accepts_partial_copy =
             matches!(&self.cause, RecoveryCause::Promotion { new_voters, .. } if new_voters.contains(&node));
@@ -173,8 +167,7 @@ impl Recovery {
             false => SessionMessage::CopyRequest(request),
         });
         context.send_message(Address { node, worker: source.worker }, &message);
-        self.imports
-            .insert((source, node), Import::Running { position, request_time: context.get_time() });
+        self.imports.insert((source, node), Import::Running { position, request_time: context.get_time() });
     }
 
     pub fn handle_page(&mut self, context: &mut dyn Context, node: NodeId, page: CopyPage, table: &mut SessionTable) {
