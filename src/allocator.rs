@@ -8,7 +8,7 @@
 mod huge_pages;
 mod prefault;
 
-use hearthdb_storage::{HeapMeter, MIN_PROCESS_BYTES};
+use hearthdb_storage::{HeapMeter, MIN_PROCESS_BYTES, compute_max_allocated_bytes};
 use huge_pages::HugePageLimit;
 use prefault::Prefaulter;
 use std::ffi::{CStr, c_char, c_uint};
@@ -87,8 +87,8 @@ fn read_heap_usage() -> HeapUsage {
     HeapUsage { allocated_bytes, known_bytes }
 }
 
-/// Starts a thread that returns free pages to the kernel without the delay whenever the process exceeds `budget_bytes`
-/// by an eighth. Full caches alone reach the budget, and purging then would cause page faults at all times. So would
+/// Starts a thread that returns free pages to the kernel without the delay whenever the process exceeds
+/// `compute_purge_threshold`. Full caches alone reach the budget, and purging then would cause page faults at all times. So would
 /// a budget below `MIN_PROCESS_BYTES`, which therefore counts as that.
 ///
 /// An arena reuses only its own free pages, so within the delay a store would grow to the sum of the peaks of all arenas.
@@ -119,8 +119,10 @@ pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
     });
 }
 
+/// Returns 9/8 of the budget, or less where the caches of a small one leave more space for bursts.
 fn compute_purge_threshold(budget_bytes: usize) -> usize {
-    budget_bytes.saturating_add(budget_bytes / 8)
+    let free_page_bytes = budget_bytes / 40 * 9;
+    budget_bytes.saturating_add(budget_bytes / 8).min(compute_max_allocated_bytes(budget_bytes) + free_page_bytes)
 }
 
 /// Sleeps for `RESIDENT_CHECK_INTERVAL`, or until the process exceeds `threshold_bytes`. One statement can allocate
@@ -147,7 +149,7 @@ fn start_memory_thread(budget_bytes: usize, mut read_resident_bytes: impl FnMut(
             }
             // While live memory exceeds the budget, purging at every check would only cause page faults.
             threshold_bytes = (threshold_bytes - threshold_bytes / 1024).max(min_threshold_bytes);
-            if resident_bytes > budget_bytes / 8 * 7 {
+            if resident_bytes > budget_bytes / 4 * 3 {
                 wait_for_threshold(threshold_bytes);
             } else {
                 std::thread::sleep(RESIDENT_CHECK_INTERVAL);

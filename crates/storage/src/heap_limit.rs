@@ -10,6 +10,14 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 const ALLOCATED_PERCENT: usize = 90;
 /// A process allocates about half of this beside its data, however small the budget is.
 pub const MIN_PROCESS_BYTES: usize = 128 << 20;
+/// One statement can allocate this much before the caches have shrunk, whatever the budget is.
+const BURST_BYTES: usize = 128 << 20;
+
+/// Returns the allocated bytes of a process above which its caches shrink.
+pub fn compute_max_allocated_bytes(budget_bytes: usize) -> usize {
+    let share_bytes = budget_bytes / 100 * ALLOCATED_PERCENT;
+    share_bytes.min(budget_bytes - BURST_BYTES.min(budget_bytes / 4)).max(MIN_PROCESS_BYTES)
+}
 
 /// A shared handle to the bytes that the process has allocated. Without measurements, as in the simulator, it is 0.
 #[derive(Clone, Debug, Default)]
@@ -34,7 +42,7 @@ impl HeapLimit {
     pub fn new(meter: HeapMeter, budget_bytes: usize, engine_count: usize) -> Self {
         Self {
             meter,
-            max_process_bytes: (budget_bytes / 100 * ALLOCATED_PERCENT).max(MIN_PROCESS_BYTES),
+            max_process_bytes: compute_max_allocated_bytes(budget_bytes),
             engine_count,
             last_allocated_bytes: AtomicUsize::new(0),
             max_cache_bytes: AtomicUsize::new(usize::MAX),
