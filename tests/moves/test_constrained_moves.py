@@ -43,8 +43,15 @@ def count_moved_databases(client: Client, names: list[str]) -> int:
 
 @pytest.mark.slow
 @pytest.mark.cluster_settings(region_count=2, arguments=SMALL_MARGIN_ARGUMENTS)
-@pytest.mark.parametrize("pauses_follower", [True, False], ids=["trigger", "control"])
-def test_moves_onto_paused_follower(small_cluster: Cluster, pauses_follower: bool) -> None:
+@pytest.mark.parametrize(
+    "pause_s",
+    [
+        pytest.param(2, id="trigger"),
+        pytest.param(0, id="control"),
+        pytest.param(62, id="long_pause", marks=pytest.mark.known_issue("Moves fill a store that is absent for 60 s")),
+    ],
+)
+def test_moves_onto_paused_follower(small_cluster: Cluster, pause_s: int) -> None:
     """Moves do not fill the disk of a follower that is paused while they run.
 
     Move 60 MB into a region in which one store has FOLLOWER_FREE_BYTES.
@@ -64,10 +71,10 @@ def test_moves_onto_paused_follower(small_cluster: Cluster, pauses_follower: boo
     require_condition(wait_until_ready([store]), f"{store.name} is ready on the small disk")
     wait_until_settled(small_cluster)
     require_condition(not store.find_log_lines("disk space changed"), "the disk is not full before the moves")
-    if pauses_follower:
+    if pause_s:
         store.process.send_signal(signal.SIGSTOP)
         # The other stores elect leaders for the shards that the paused store led.
-        time.sleep(2)
+        time.sleep(pause_s)
     start_moves(client, names)
     poll_until(lambda: count_moved_databases(client, names) == len(names), 8, 0.5)
     store.process.send_signal(signal.SIGCONT)

@@ -14,7 +14,16 @@ def are_leaders_settled(cluster: Cluster) -> bool:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("silence_s", [8.5, 14], ids=["trigger", "control"])
+@pytest.mark.parametrize(
+    "silence_s",
+    [
+        pytest.param(8.5, id="trigger"),
+        pytest.param(14, id="control"),
+        pytest.param(
+            1, id="short_silence", marks=pytest.mark.known_issue("A restart before a suspension stops a shard")
+        ),
+    ],
+)
 def test_restart_after_silence_of_another_store(small_cluster: Cluster, silence_s: float) -> None:
     """A store may restart once another one has been silent for over 6 s. Each store is the silent one in turn."""
     stores = list_stores(small_cluster)

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import BINARY_PATH, run_cluster, wait_until
+from harness import BINARY_PATH, REGIONS, assert_promise, poll_until, run_cluster, wait_until
 from journal_writers import check_entries, write_entry
 from node_status import get_unreadiness
 from region_helpers import REGION, create_databases, run_region
@@ -98,3 +98,21 @@ def test_store_that_one_front_cannot_reach_hands_over_its_leaders() -> None:
         assert get_unreadiness(cluster, store.name) is None
         process.kill()
         wait_until(is_leader, "the store leads a shard again", timeout_s=30)
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A store that only other regions cannot reach keeps its leaders")
+def test_store_that_another_region_cannot_reach_hands_over_its_leaders() -> None:
+    with run_cluster(REGIONS[:2], ["--fronts", 1]) as cluster:
+        store, admin = cluster.list_nodes("store", REGION)[0], cluster.connect_client(REGION).admin
+        (front,) = cluster.list_nodes("front", REGIONS[1])
+
+        def is_leader() -> bool:
+            return store.name in [shard.get("leader") for shard in admin.command("describeRegion", REGION)["shards"]]
+
+        cluster.wait_for_replicas(REGION)
+        wait_until(is_leader, "the store leads a shard")
+        cluster.kill_nodes(front.name)
+        override = f"--set=peer_addresses.{store.name}={find_free_address()}"
+        cluster.start_process("front", "--config", get_config_path(cluster, front), override)
+        assert_promise(poll_until(lambda: not is_leader(), 15), f"{front.name} cannot reach the leader {store.name}")

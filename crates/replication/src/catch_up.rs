@@ -16,6 +16,8 @@ use std::io;
 use std::time::Duration;
 
 const MAX_CONCURRENT_READS: usize = 4;
+/// How much larger the window may grow while commits wait for the end of the catch-up.
+const BLOCKING_WINDOW_FACTOR: u64 = 4;
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(80);
 
 struct Read {
@@ -28,6 +30,7 @@ struct Read {
 struct PeerState {
     in_flight_bytes: u64,
     has_long_syncs: bool,
+    blocks_commits: bool,
     first_frame: Option<FrameNumber>,
 }
 
@@ -54,21 +57,23 @@ impl CatchUpReader {
         }
         shared.is_catch_up_requested = false;
         let mut peers = BTreeMap::<NodeId, PeerState>::new();
-        for catch_up in groups.values().flat_map(|group| group.list_catch_ups()) {
+        for catch_up in groups.values().flat_map(|group| group.list_catch_ups(shared)) {
             let peer = peers.entry(catch_up.node).or_default();
             peer.in_flight_bytes += catch_up.in_flight_bytes;
             peer.has_long_syncs |= catch_up.has_long_syncs;
+            peer.blocks_commits |= catch_up.blocks_commits;
             // An entry in a later frame is being written. The next heartbeat requests the read once more.
             let frame = catch_up.next_frame.filter(|frame| *frame <= shared.log.get_durable_frame());
             peer.first_frame = peer.first_frame.into_iter().chain(frame).min();
         }
         for (node, peer) in peers {
             // Long syncs make the round trip exceed the period over which the pacer measures.
-            let window_bytes = match peer.has_long_syncs {
-                true => shared.config.max_in_flight_bytes,
-                false => shared.catch_up_pacer.get_window_bytes(&shared.config, node),
-            };
-            let read_bytes = (window_bytes / 4).max(2 * shared.config.max_append_bytes as u64);
+            let max_bytes = shared.config.max_in_flight_bytes;
+            let window_bytes = shared.catch_up_pacer.get_recent_bytes(node).clamp(
+                if peer.has_long_syncs { max_bytes } else { 0 },
+                if peer.blocks_commits { max_bytes * BLOCKING_WINDOW_FACTOR } else { max_bytes },
+            );
+            let read_bytes = (window_bytes.min(max_bytes) / 4).max(2 * shared.config.max_append_bytes as u64);
             if let Some(first_frame) = peer.first_frame
                 && (peer.in_flight_bytes == 0 || peer.in_flight_bytes < window_bytes)
                 && self.reads.len() < MAX_CONCURRENT_READS

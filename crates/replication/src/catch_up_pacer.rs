@@ -115,10 +115,9 @@ impl CatchUpPacer {
         self.catch_ups.get(&node).is_some_and(|catch_up| catch_up.is_advancing(now))
     }
 
-    /// Returns the entry bytes that may be in flight to `node`. A link holds at most two heartbeat intervals of them.
-    pub fn get_window_bytes(&self, config: &ReplicationConfig, node: NodeId) -> u64 {
-        let recent_bytes = self.catch_ups.get(&node).map_or(0, |catch_up| catch_up.recent_bytes.iter().sum());
-        recent_bytes.min(config.max_in_flight_bytes)
+    /// Returns the entry bytes that `node` has acknowledged in up to two heartbeat intervals, which its link may hold.
+    pub fn get_recent_bytes(&self, node: NodeId) -> u64 {
+        self.catch_ups.get(&node).map_or(0, |catch_up| catch_up.recent_bytes.iter().sum())
     }
 }
 

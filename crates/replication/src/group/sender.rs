@@ -21,6 +21,8 @@ pub struct CatchUpState {
     pub node: NodeId,
     pub in_flight_bytes: u64,
     pub has_long_syncs: bool,
+    /// The group has no majority without the voters that catch up.
+    pub blocks_commits: bool,
     /// The frame of the next entry to send, if the follower can take one.
     pub next_frame: Option<FrameNumber>,
 }
@@ -178,8 +180,15 @@ impl Group {
         }
     }
 
+    fn has_caught_up_majority(&self, shared: &SharedGroupState) -> bool {
+        let voters = &self.entries.get_membership().voters;
+        let is_caught_up =
+            |node: &&NodeId| self.get_follower(**node).is_none_or(|progress| progress.is_caught_up(shared));
+        voters.iter().filter(is_caught_up).count() > voters.len() / 2
+    }
+
     /// Returns the followers that receive entries from the disk.
-    pub fn list_catch_ups(&self) -> impl Iterator<Item = CatchUpState> + '_ {
+    pub fn list_catch_ups(&self, shared: &SharedGroupState) -> impl Iterator<Item = CatchUpState> {
         let is_advancing = |progress: &&Progress| {
             progress.mode == Mode::CatchUp
                 && progress.next_index > self.get_min_previous_index()
@@ -189,6 +198,7 @@ impl Group {
             node: progress.node,
             in_flight_bytes: self.entries.count_bytes(progress.window_index, progress.next_index - 1),
             has_long_syncs: progress.disk.has_long_syncs,
+            blocks_commits: !self.has_caught_up_majority(shared),
             next_frame: self.entries.get_frame(progress.next_index).filter(|_| !progress.is_draining),
         })
     }

@@ -153,3 +153,18 @@ fn send_no_more_than_the_follower_can_apply() {
     cluster.wait_for_convergence(DATA_SHARD);
     assert_eq!(cluster.counts.snapshot_count, 0);
 }
+
+#[test]
+fn widen_the_window_while_commits_wait_for_the_catch_up() {
+    let mut cluster = create_lagging_voter(0);
+    cluster.wait_for_convergence(DATA_SHARD);
+    cluster.isolate_node(C);
+    write_for(&mut cluster, 4000);
+    cluster.get_node(C).sync_delay_us = 40_000;
+    cluster.blocked_links.clear();
+    cluster.kill_node(B);
+    let index = cluster.propose_entry(A, DATA_SHARD, 10).expect("A leads");
+    let pause = cluster.wait_until(|cluster| cluster.get_status(A, DATA_SHARD).unwrap().commit_index >= index);
+    // One window per two syncs takes 4 s for the 25 MB.
+    assert!(pause < Duration::from_millis(2500), "pause={pause:?}");
+}
