@@ -84,7 +84,7 @@ In a profile of cold leaders, misses of the working sets were about 60% of the s
 | Send the sets' rows | Not built. It needs an exact log position, and about 230 MB per shard. |
 | Keep followers warm all the time | Not built. It doubles the sets' memory, and adds write-through to the thread that limits the main job. |
 | Keep only keys on the successor, and load them after a failure | Not built. At the paced rate below it would load little faster than the requests do. |
-| `/ready` waits until the leaders are back | Not built. It would slow every restart, also an idle one. It remains the next thing to try. |
+| `/ready` waits until the leaders are back | Not built then, because it would slow every restart. [Built later](../bugs/k36-rolling-restart-under-load.md), only beside a load. |
 | **Send the keys before a planned transfer, and load the rows in a job** | Chosen. Without a transfer it runs no code, and a wrong key cannot change a read. |
 
 All runs had 14,700/s as above, but **three different hosts,** and only the first ran the old code too.
