@@ -96,6 +96,7 @@ def test_store_that_one_front_cannot_reach_hands_over_its_leaders() -> None:
         for database in databases:
             check_entries(client[database.name], [write_entry(client[database.name])])
         assert get_unreadiness(cluster, store.name) is None
+        client.close()
         process.kill()
         wait_until(is_leader, "the store leads a shard again", timeout_s=30)
 
