@@ -6,3 +6,4 @@
 - **Fix.** Under load, `/ready` waits until the store leads its shards. A worker without leaders loads working sets without pauses.
 - **Test.** `test_store_under_load_is_ready_only_with_its_leaders`. The rate itself is [a benchmark](../replication/failover-latency.md#the-rolling-restart).
 - **Cost.** Under load a store is ready 2 to 15 s later. The load is judged by the log, so one that only reads does not count.
+- **Runs on 3 busy cores** showed nothing. At 537/s no transaction failed. At 4,200/s both the old and the new code failed thousands, in two runs each, also long after the last restart.
