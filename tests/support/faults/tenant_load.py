@@ -31,19 +31,23 @@ async def open_connection(port: int, user: str, password: str = PASSWORD) -> Con
 
 @dataclass
 class Load:
-    """Each of `connection_count` connections sends `message` sequentially, at most `request_count` times."""
+    """Each of `connection_count` connections sends `message` sequentially, at most `request_count` times.
+
+    A list has one message for each connection.
+    """
 
     user: str
-    message: bytes
+    message: bytes | list[bytes]
     connection_count: int
     request_count: int = 100_000
     reply_codes: Counter[int] = field(default_factory=Counter)
 
     async def send_requests(self, connection: Connection) -> None:
         assert connection.writer
+        message = self.message.pop() if isinstance(self.message, list) else self.message
         try:
             for _ in range(self.request_count):
-                connection.writer.write(self.message)
+                connection.writer.write(message)
                 (length,) = struct.unpack("<i", await connection.reader.readexactly(4))
                 reply = await connection.reader.readexactly(length - 4)
                 self.reply_codes[get_code(bson.decode(reply[17:])) if length < 100_000 else 0] += 1
