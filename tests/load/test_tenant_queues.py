@@ -13,7 +13,7 @@ from faults.wire_client import create_session_id, get_code
 from harness import PASSWORD, REGIONS, Cluster, assert_promise, require_condition, run_small_cluster
 from markers import with_trigger
 
-pytestmark = [pytest.mark.slow, pytest.mark.known_issue("One user's commands delay other users")]
+pytestmark = pytest.mark.slow
 
 LARGE_ROLES = [{"role": "read", "db": f"tenant_{index:056}"} for index in range(1000)]
 

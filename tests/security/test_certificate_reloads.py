@@ -77,3 +77,19 @@ def test_silent_connections_give_way_to_a_login(arguments: list[str]) -> None:
         cluster.connect_client(serverSelectionTimeoutMS=20_000).list_database_names()
         duration_s = time.monotonic() - start_time
         assert_promise(duration_s < 6, f"a new client was served after {duration_s:.1f} s")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("arguments", [["--tls"], []], ids=CASES)
+def test_connections_with_one_byte_give_way_to_a_login(arguments: list[str]) -> None:
+    """An incomplete `ClientHello` gets the 250 ms of an incomplete first request, and not the 5 s of a login."""
+    settings = ["--fronts", 1, "--set", "front.max_connections=200", *arguments]
+    with run_cluster(REGIONS[:1], settings) as cluster, contextlib.ExitStack() as sockets:
+        for _ in range(200):
+            connection = sockets.enter_context(socket.create_connection(("127.0.0.1", cluster.base_port)))
+            with contextlib.suppress(ConnectionError):
+                connection.send(b"\x16")
+        start_time = time.monotonic()
+        cluster.connect_client(serverSelectionTimeoutMS=20_000).list_database_names()
+        duration_s = time.monotonic() - start_time
+        assert_promise(duration_s < 4, f"a new client was served after {duration_s:.1f} s")

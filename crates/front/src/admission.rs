@@ -3,6 +3,7 @@
 //! Each waiting request belongs to a connection, so `max_connections` bounds the queues.
 
 pub mod overload;
+pub mod user_queues;
 
 pub use hearthdb_admission::CONTROL_INTERVAL;
 

@@ -12,13 +12,15 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_rustls::LazyConfigAcceptor;
 
 const LISTEN_BACKLOG: u32 = 16_384;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds a handshake or an HTTP exchange.
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(10);
-/// While over 15/16 of the clients' permits are in use, a TLS handshake has this long to start, and to complete. The front
-/// applies the same limits to a first request and a login, but it does not see a connection before its handshake.
+/// While over 15/16 of the clients' permits are in use, a TLS handshake has this long for its `ClientHello`, and to complete.
+/// The front applies the same limits to a first request and a login, but it does not see a connection before its
+/// handshake.
 const HANDSHAKE_START_TIMEOUT: Duration = Duration::from_millis(250);
 const HANDSHAKE_END_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client that acknowledges nothing, or leaves its receive window closed, is disconnected after this time.
@@ -124,9 +126,11 @@ pub async fn accept_clients(
                 socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
                 let stream = match tls_acceptor {
                     Some(acceptor) => {
-                        await_unless_evicted(socket.peek(&mut [0]), HANDSHAKE_START_TIMEOUT, &permits, reserve_count)
-                            .await?;
-                        let handshake = acceptor.accept(socket);
+                        let client_hello = LazyConfigAcceptor::new(Default::default(), socket);
+                        let handshake =
+                            await_unless_evicted(client_hello, HANDSHAKE_START_TIMEOUT, &permits, reserve_count)
+                                .await?
+                                .into_stream(acceptor.config().clone());
                         Stream::from_tls(
                             await_unless_evicted(handshake, HANDSHAKE_END_TIMEOUT, &permits, reserve_count)
                                 .await?

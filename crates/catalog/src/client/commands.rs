@@ -10,7 +10,7 @@ use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{
-    CatalogRequest, CatalogResponse, Command, CommandId, CommandOrder, DatabaseDescription, Query, Reply,
+    CatalogRequest, CatalogResponse, Command, CommandId, CommandOrder, DatabaseDescription, Query, Reply, UserChange,
 };
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse};
 use hearthdb_protocol::message::{CallId, Request, Response};
@@ -100,7 +100,11 @@ impl Commands {
                 *history = caches.history.start;
             }
             let operation_count = self.sent_operations.len() + self.delayed_operations.len();
-            if operation_count >= MAX_OPERATIONS && !operation.may_have_executed {
+            // The front bounds the changes of existing users separately, so that no other command blocks a revocation.
+            let is_user_change = matches!(&operation.step, Step::QueryCatalog(CatalogRequest::Command {
+                command: Command::ChangeUser { change, .. }, ..
+            }) if !matches!(change, UserChange::Create { .. }));
+            if operation_count >= MAX_OPERATIONS && !operation.may_have_executed && !is_user_change {
                 let message = format!("more than {MAX_OPERATIONS} control commands are in progress on this front");
                 let result = Err(CommandError::new(ErrorCode::IngressRequestRateLimitExceeded, message));
                 caches.events.push_back(DirectoryEvent::Completed { correlation_id: operation.correlation_id, result });

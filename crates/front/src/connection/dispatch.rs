@@ -4,6 +4,7 @@ use super::input_buffer::BufferedMessage;
 use super::reply::{ClientRequest, build_revoked_failure};
 use super::wire::ReplyHeader;
 use super::{ActiveRequest, Login};
+use crate::admission::user_queues::QueueKind;
 use crate::authorization::{ADMIN_DATABASE, require_admin_database, require_monitor, require_role};
 use crate::commands::activity::{self, ActivityHandler};
 use crate::commands::control::{ControlHandler, find_control_command_name, find_control_handler};
@@ -405,32 +406,84 @@ impl FrontWorker {
         if let (TransactionRole::First(number), None) = (command.role, id) {
             (command.role, request.kind) = (TransactionRole::Later(number), RequestKind::LaterStatement);
         }
-        let fields = match handler {
-            AuthenticatedHandler::Statement(class) => {
-                return self.start_statement(context, *request, user, command, class, id);
-            }
+        match handler {
+            AuthenticatedHandler::Statement(class) => self.start_statement(context, *request, user, command, class, id),
             AuthenticatedHandler::EndTransaction { is_commit } => {
                 require_admin_database(command.database, command.name)?;
-                return self.end_transaction(context, *request, user, command, is_commit, None);
+                self.end_transaction(context, *request, user, command, is_commit, None)
+            }
+            _ => self.admit_front_command(context, *request, user, command, handler),
+        }
+    }
+
+    /// Runs a command that no store admits, after the user's earlier ones if those exceed its share.
+    fn admit_front_command(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: Command<'_>,
+        handler: AuthenticatedHandler,
+    ) -> Result<(), Failure> {
+        let (kind, amount) = QueueKind::classify_command(&command);
+        let queue = (user.id, kind);
+        if let Some(permit) = self.continuations.user_queues.try_acquire(self.now, queue, amount) {
+            return self.run_with_permit(context, &request, permit, |worker, context| {
+                worker.run_front_command(context, &request, user, &command, handler)
+            });
+        }
+        if let AuthenticatedHandler::Control(..) = handler {
+            self.mark_control_request(&request);
+        }
+        let (rejection_record, command) = (self.prepare_rejection_record(&request, &command), command.detach());
+        self.await_permit(context, request, (queue, amount), move |worker, context, permit| {
+            let result = permit.map_err(Failure::from).and_then(|permit| {
+                let user = worker.get_authenticated_user(&request, "")?;
+                if !worker.directory.has_revocation_proof(worker.now) {
+                    return Err(Failure::for_outage(request.kind, MISSING_PROOF_CAUSE));
+                }
+                worker.run_with_permit(context, &request, permit, |worker, context| {
+                    command.attach(|command| worker.run_front_command(context, &request, user, &command, handler))
+                })
+            });
+            if let Err(failure) = result {
+                rejection_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
+                worker.send_failure(context, &request, failure);
+            }
+        });
+        Ok(())
+    }
+
+    fn run_front_command(
+        &mut self,
+        context: &mut dyn Context,
+        request: &ClientRequest,
+        user: Arc<User>,
+        command: &Command<'_>,
+        handler: AuthenticatedHandler,
+    ) -> Result<(), Failure> {
+        let fields = match handler {
+            AuthenticatedHandler::Statement(_) | AuthenticatedHandler::EndTransaction { .. } => {
+                unreachable!("a store admits {}", command.name)
             }
             AuthenticatedHandler::Activity(start_command) => {
                 require_admin_database(command.database, command.name)?;
-                return start_command(self, context, *request, &user, &command);
+                return start_command(self, context, *request, &user, command);
             }
             AuthenticatedHandler::Control(_, start_command) => {
                 if !user.has_any_role(&[Role::UserAdmin, Role::Restore]) {
-                    check_command_size(&command, MAX_TENANT_CONTROL_COMMAND_BYTES)?;
+                    check_command_size(command, MAX_TENANT_CONTROL_COMMAND_BYTES)?;
                 }
-                return Ok(self.run_control_command(context, *request, user, &command, start_command)?);
+                return Ok(self.run_control_command(context, *request, user, command, start_command)?);
             }
-            AuthenticatedHandler::Local(run_command) => run_command(self, context, &user, &command)?,
+            AuthenticatedHandler::Local(run_command) => run_command(self, context, &user, command)?,
             AuthenticatedHandler::LocalMonitor(run_command) => {
                 require_monitor(&user, command.name)?;
-                run_command(self, context, &user, &command)?
+                run_command(self, context, &user, command)?
             }
             AuthenticatedHandler::LocalRoot(run_command) => {
                 require_role(&user, Role::Root, ADMIN_DATABASE, command.name)?;
-                run_command(self, context, &user, &command)?
+                run_command(self, context, &user, command)?
             }
         };
         self.send_success(context, request, fields);

@@ -1,9 +1,10 @@
-//! Suspends a request until a timer, a directory lookup, a job or the revocation proof is ready.
+//! Suspends a request until a timer, a directory lookup, a job, a permit or the revocation proof is ready.
 //!
 //! Each continuation belongs to a connection's one request in progress, so `max_connections` bounds their number.
 //! A statement whose route is cached needs none.
 
 use super::FrontWorker;
+use crate::admission::user_queues::{Permit, QueueId, UserQueues, WaiterId};
 use crate::connection::Login;
 use crate::connection::reply::ClientRequest;
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
@@ -26,11 +27,13 @@ const PROOF_TIMEOUT: Duration = Duration::from_millis(500);
 pub type Continuation<T> = Box<dyn FnOnce(&mut FrontWorker, &mut dyn Context, T)>;
 pub type TimerId = (Instant, u64);
 
-/// The jobs and the catalog query that end with a request.
+/// The jobs, the catalog query, and the permit or the wait for one, that end with a request.
 #[derive(Default)]
 pub struct RequestJob {
     jobs: Vec<OwnedJob>,
     query: Option<CorrelationId>,
+    permit_waiter: Option<WaiterId>,
+    permit: Option<Permit>,
     is_control: bool,
 }
 
@@ -47,6 +50,9 @@ pub struct Continuations {
     jobs: FxHashMap<JobId, Continuation<JobOutput>>,
     timers: BTreeMap<TimerId, Continuation<()>>,
     timer_count: u64,
+    pub user_queues: UserQueues<Continuation<Result<Permit, CommandError>>>,
+    /// Each lasts until its query's event, also if the request has ended.
+    query_permits: FxHashMap<CorrelationId, Permit>,
     proof_waiters: Vec<Continuation<()>>,
     /// Set when a request first finds the proof missing, and cleared when the proof returns.
     proof_deadline: Option<Instant>,
@@ -113,7 +119,11 @@ impl Continuations {
     }
 
     /// Resumes each part of `job` that has not completed with `error`, at the next flush.
-    fn fail_job(&mut self, RequestJob { jobs, query, .. }: RequestJob, error: &CommandError) {
+    fn fail_job(&mut self, RequestJob { jobs, query, permit_waiter, .. }: RequestJob, error: &CommandError) {
+        if let Some(resume) = permit_waiter.and_then(|id| self.user_queues.remove_waiter(id)) {
+            let result = Err(error.clone());
+            self.await_time(Instant::default(), |worker, context| resume(worker, context, result));
+        }
         for job in jobs {
             if let Some(resume) = self.jobs.remove(&job.id) {
                 let output = (job.build_cancelled_output)(error.clone());
@@ -147,7 +157,13 @@ impl Continuations {
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let proof_deadline = self.proof_deadline.filter(|_| !self.proof_waiters.is_empty());
-        self.timers.keys().map(|(time, _)| *time).take(1).chain(proof_deadline).min()
+        self.timers
+            .keys()
+            .map(|(time, _)| *time)
+            .take(1)
+            .chain(proof_deadline)
+            .chain(self.user_queues.get_deadline())
+            .min()
     }
 }
 
@@ -202,12 +218,52 @@ impl FrontWorker {
         request_job.jobs.push(OwnedJob { id, _closure: closure, build_cancelled_output });
     }
 
+    /// Resumes with a permit for `amount`, at once if `queue` has one. If `request` ends first, resumes with an error.
+    pub(crate) fn await_permit(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        (queue, amount): (QueueId, usize),
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Result<Permit, CommandError>) + 'static,
+    ) {
+        if self.find_connection(&request).is_none() {
+            return resume(self, context, Err(build_cancellation_error()));
+        }
+        if let Some(permit) = self.continuations.user_queues.try_acquire(self.now, queue, amount) {
+            return resume(self, context, Ok(permit));
+        }
+        let id = self.continuations.user_queues.add_waiter(queue, amount, Box::new(resume));
+        self.find_request_job(&request).expect("the request was found above").permit_waiter = Some(id);
+    }
+
+    /// Gives `permit` to `request`, calls `run`, and delays the permit's queue in proportion to the duration of that.
+    pub(crate) fn run_with_permit<T>(
+        &mut self,
+        context: &mut dyn Context,
+        request: &ClientRequest,
+        permit: Permit,
+        run: impl FnOnce(&mut Self, &mut dyn Context) -> T,
+    ) -> T {
+        let (queue, start_time) = (permit.queue, context.get_time());
+        if let Some(job) = self.find_request_job(request) {
+            job.permit = Some(permit);
+        }
+        let output = run(self, context);
+        self.continuations.user_queues.charge_time(queue, start_time, context.get_time());
+        output
+    }
+
+    /// Returns the permit of `request`, for work that continues after a timeout.
+    pub(crate) fn take_permit(&mut self, request: &ClientRequest) -> Option<Permit> {
+        self.find_request_job(request)?.permit.take()
+    }
+
     /// Sends `query` to the catalog. If `request` ends first, resumes with an error. A request has one query at a time.
     pub(crate) fn await_request_query(
         &mut self,
         context: &mut dyn Context,
         request: ClientRequest,
-        query: Query,
+        (query, permit): (Query, Permit),
         resume: impl FnOnce(&mut Self, &mut dyn Context, Result<Reply, CommandError>) + 'static,
     ) {
         if self.find_connection(&request).is_none() {
@@ -215,6 +271,7 @@ impl FrontWorker {
         }
         let correlation_id = self.directory.start_query(self.now, query);
         self.continuations.await_directory_event(correlation_id, resume);
+        self.continuations.query_permits.insert(correlation_id, permit);
         self.find_request_job(&request).expect("the request was found above").query = Some(correlation_id);
     }
 
@@ -252,6 +309,7 @@ impl FrontWorker {
         correlation_id: CorrelationId,
         event: DirectoryEvent,
     ) {
+        self.continuations.query_permits.remove(&correlation_id);
         if let Some(continuation) = self.continuations.directory_waiters.remove(&correlation_id) {
             continuation(self, context, event);
         }
@@ -266,6 +324,9 @@ impl FrontWorker {
     pub(crate) fn resume_due_continuations(&mut self, context: &mut dyn Context) {
         while let Some(entry) = self.continuations.timers.first_entry().filter(|entry| entry.key().0 <= self.now) {
             entry.remove()(self, context, ());
+        }
+        for (resume, permit) in self.continuations.user_queues.poll_waiters(self.now) {
+            resume(self, context, Ok(permit));
         }
         self.continuations.proof_deadline.take_if(|_| self.directory.has_revocation_proof(self.now));
         if !self.continuations.proof_waiters.is_empty() && !self.should_await_proof() {

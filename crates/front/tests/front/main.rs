@@ -19,3 +19,4 @@ mod registries;
 mod route_queries;
 mod scripted_catalog;
 mod sessions;
+mod user_queues;

@@ -244,22 +244,3 @@ fn count_the_items_of_a_control_command_first() {
         assert_failure(&front.run_command(alice, doc! { name: vec!["x"; count], "$db": "admin" }), 16, &[]);
     }
 }
-
-#[test]
-fn bound_the_user_changes_that_outlive_their_requests() {
-    let (mut front, _) = start_front();
-    let connections = [(); 100].map(|()| front.connect_user("root"));
-    let message = encode_command(&doc! { "dropUser": "bob", "maxTimeMS": 1, "$db": "admin" });
-    let send_commands = |front: &mut Fixture| {
-        connections
-            .iter()
-            .for_each(|&connection| front.deliver_event(Event::ClientData { connection, data: &message }));
-        front.advance_time(2);
-        connections.map(|connection| front.poll_reply(connection).unwrap().get_i32("code").unwrap())
-    };
-    let codes = Vec::from_iter((0..20).flat_map(|_| send_commands(&mut front)));
-    assert_eq!(codes, [[50].repeat(1792), [462].repeat(208)].concat());
-    // The calls to the catalog time out.
-    front.advance_time(11_000);
-    assert_eq!(send_commands(&mut front), [50; 100]);
-}

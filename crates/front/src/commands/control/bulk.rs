@@ -42,6 +42,11 @@ pub fn run_bulk_command(
         let message = format!("a bulk command takes 1 to {MAX_BULK_ITEMS} items, received {}", items.len());
         return Err(CommandError::new(ErrorCode::InvalidLength, message));
     }
+    let permit = worker.take_permit(&client);
+    let respond: Responder = Box::new(move |worker, context, result| {
+        drop(permit);
+        respond(worker, context, result);
+    });
     let checked = worker.find_checked_request(&client).filter(|checked| checked.will_be_repeated);
     let Some(order) = checked.map(|checked| checked.order) else {
         start_items(worker, context, client, items, respond);

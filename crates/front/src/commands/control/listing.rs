@@ -9,6 +9,7 @@ use super::users::build_user_description;
 use super::{
     ControlRequest, FrontWorker, MAX_NAME_BYTES, ReplyFields, Responder, Result, build_unexpected_reply_error,
 };
+use crate::admission::user_queues::{FULL_PAGE_AMOUNT, QueueKind};
 use crate::authorization::CATALOG_READER_ROLES;
 use crate::commands::arguments::{Arguments, FromField, build_unsupported_error};
 use crate::connection::reply::ClientRequest;
@@ -18,7 +19,7 @@ use bson::raw::{CStr, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr
 use bson::rawdoc;
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_document::{CommandError, Document, Environment, ErrorCode, Filter, Scope, StoredSchema};
-use hearthdb_protocol::catalog::{MAX_PAGE_ITEMS, MoveState, Page, PageRequest, Query, Reply, Role, User};
+use hearthdb_protocol::catalog::{MAX_PAGE_ITEMS, MoveState, Page, PageRequest, Query, Reply, Role, User, UserId};
 use hearthdb_protocol::worker::{Context, catch_panic};
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -48,6 +49,7 @@ impl NameRange {
 }
 
 struct Listing {
+    user_id: UserId,
     build_query: fn(PageRequest) -> Query,
     field_name: &'static CStr,
     filter: RawDocumentBuf,
@@ -75,8 +77,13 @@ type NamedItems = (Vec<(String, RawDocumentBuf)>, Option<String>);
 pub fn list_databases(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     let known_fields = ["prefix", "after", "limit", "nameOnly", "authorizedDatabases", "filter"];
     let arguments = Arguments::from_command(&request.command.body, &known_fields)?;
-    let mut listing =
-        Listing::new(arguments, list_visible_ranges(&request.user), Query::ListDatabases, cstr!("databases"))?;
+    let mut listing = Listing::new(
+        request.user.id,
+        arguments,
+        list_visible_ranges(&request.user),
+        Query::ListDatabases,
+        cstr!("databases"),
+    )?;
     listing.is_name_only = arguments.get_optional("nameOnly")?.unwrap_or(false);
     listing.filter = arguments.get_optional("filter")?.map(RawDocument::to_owned).unwrap_or_default();
     listing.fetch_next_page(worker, context, request.client, request.respond);
@@ -85,7 +92,8 @@ pub fn list_databases(worker: &mut FrontWorker, context: &mut dyn Context, reque
 
 pub fn list_moves(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit"])?;
-    let listing = Listing::new(arguments, list_visible_ranges(&request.user), Query::ListMoves, cstr!("moves"))?;
+    let listing =
+        Listing::new(request.user.id, arguments, list_visible_ranges(&request.user), Query::ListMoves, cstr!("moves"))?;
     listing.fetch_next_page(worker, context, request.client, request.respond);
     Ok(())
 }
@@ -93,8 +101,13 @@ pub fn list_moves(worker: &mut FrontWorker, context: &mut dyn Context, request: 
 pub fn list_schemas(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     request.require_any_role(&CATALOG_READER_ROLES)?;
     let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit", "showHistories"])?;
-    let mut listing =
-        Listing::new(arguments, vec![NameRange::from_pattern("*")], Query::ListSchemas, cstr!("schemas"))?;
+    let mut listing = Listing::new(
+        request.user.id,
+        arguments,
+        vec![NameRange::from_pattern("*")],
+        Query::ListSchemas,
+        cstr!("schemas"),
+    )?;
     if arguments.get_optional("showHistories")? == Some(true) {
         listing.histories = Some(worker.directory.iterate_history_nonces().map(|nonce| nonce as i64).collect());
         if is_version_5_active() {
@@ -112,7 +125,7 @@ pub fn list_schema_failures(
 ) -> Result {
     let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit"])?;
     let ranges = list_visible_ranges(&request.user);
-    let listing = Listing::new(arguments, ranges, Query::ListSchemaFailures, cstr!("failures"))?;
+    let listing = Listing::new(request.user.id, arguments, ranges, Query::ListSchemaFailures, cstr!("failures"))?;
     listing.fetch_next_page(worker, context, request.client, request.respond);
     Ok(())
 }
@@ -137,7 +150,7 @@ pub fn list_users(worker: &mut FrontWorker, context: &mut dyn Context, request: 
     if ranges.iter().any(|range| !range.is_exact || range.prefix != request.user.name) {
         request.require_any_role(&[Role::UserAdmin, Role::Backup, Role::Restore])?;
     }
-    let mut listing = Listing::new(arguments, ranges, Query::ListUsers, cstr!("users"))?;
+    let mut listing = Listing::new(request.user.id, arguments, ranges, Query::ListUsers, cstr!("users"))?;
     listing.shows_credentials = shows_credentials;
     listing.user_admin = Some(request.user).filter(|user| !user.has_any_role(&[Role::Backup, Role::Restore]));
     listing.fetch_next_page(worker, context, request.client, request.respond);
@@ -179,6 +192,7 @@ fn restrict_ranges(ranges: Vec<NameRange>, prefix: &str) -> VecDeque<NameRange> 
 
 impl Listing {
     fn new(
+        user_id: UserId,
         arguments: Arguments<'_>,
         ranges: Vec<NameRange>,
         build_query: fn(PageRequest) -> Query,
@@ -199,6 +213,7 @@ impl Listing {
         let range_bytes = ranges.capacity() * size_of::<NameRange>() + name_bytes;
         let filter = RawDocumentBuf::new();
         Ok(Self {
+            user_id,
             build_query,
             field_name,
             filter,
@@ -223,8 +238,7 @@ impl Listing {
         client: ClientRequest,
         respond: Responder,
     ) {
-        if let Err(error) = worker.check_next_step(context, &client).and_then(|()| self.update_charge(worker, &client))
-        {
+        if let Err(error) = worker.check_next_step(context, &client).and_then(|()| self.update_charge(worker)) {
             return respond(worker, context, Err(error));
         }
         let Some(range) = self.ranges.front().filter(|_| !self.is_full()).cloned() else {
@@ -242,28 +256,36 @@ impl Listing {
         };
         let after = self.after.clone().filter(|after| *after >= range.prefix);
         let query = (self.build_query)(PageRequest { prefix: range.prefix.clone(), after, limit });
-        worker.await_request_query(context, client, query, move |worker, context, result| {
-            match result.and_then(|reply| self.build_items(reply)) {
+        let share = ((self.user_id, QueueKind::Page), if limit == 1 { 1 } else { FULL_PAGE_AMOUNT });
+        let receive_page =
+            move |worker: &mut FrontWorker, context: &mut dyn Context, result: Result<Reply>| match result
+                .and_then(|reply| self.build_items(reply))
+            {
                 Ok(page) => {
                     self.append_page(&range, page);
                     self.fetch_next_page(worker, context, client, respond);
                 }
                 Err(error) => respond(worker, context, Err(error)),
-            }
+            };
+        worker.await_permit(context, client, share, move |worker, context, result| match result {
+            Ok(permit) => worker.await_request_query(context, client, (query, permit), receive_page),
+            Err(error) => receive_page(worker, context, Err(error)),
         });
     }
 
-    fn update_charge(&mut self, worker: &mut FrontWorker, client: &ClientRequest) -> Result {
+    fn update_charge(&mut self, worker: &mut FrontWorker) -> Result {
         let size_bytes = self.range_bytes + self.items.as_bytes().len();
-        let user = worker.find_connection(client).and_then(|connection| Some(connection.get_session_user()?.id));
-        let Some(user) = user.filter(|_| size_bytes >= MIN_CHARGED_REPLY_BYTES) else { return Ok(()) };
+        if size_bytes < MIN_CHARGED_REPLY_BYTES {
+            return Ok(());
+        }
         let pool = &worker.shared.reply_memory;
         self.memory_charge = None;
-        self.memory_charge = Some(pool.try_reserve(worker.now, Account::User(user), size_bytes).ok_or_else(|| {
-            let message =
-                format!("the user's listings exceed their share of max_reply_memory_bytes of {}", pool.get_limit());
-            CommandError::new(ErrorCode::ExceededMemoryLimit, message)
-        })?);
+        self.memory_charge =
+            Some(pool.try_reserve(worker.now, Account::User(self.user_id), size_bytes).ok_or_else(|| {
+                let message =
+                    format!("the user's listings exceed their share of max_reply_memory_bytes of {}", pool.get_limit());
+                CommandError::new(ErrorCode::ExceededMemoryLimit, message)
+            })?);
         Ok(())
     }
 

@@ -125,8 +125,13 @@ pub fn create_users(worker: &mut FrontWorker, context: &mut dyn Context, request
     run_bulk_command(worker, context, request.client, users.into_iter().map(build_item).collect(), request.respond)
 }
 
-/// Returns `respond` with a charge for one change by `sender`, which lasts beyond a timeout of its request.
-fn reserve_user_change(worker: &FrontWorker, sender: &User, respond: Responder) -> Result<Responder> {
+/// Returns `respond` with a charge and the permit for one change by `sender`, which last beyond a timeout of `client`.
+fn reserve_user_change(
+    worker: &mut FrontWorker,
+    sender: &User,
+    client: &ClientRequest,
+    respond: Responder,
+) -> Result<Responder> {
     let pool = &worker.shared.user_changes;
     let charge = pool.try_reserve(worker.now, Account::User(sender.id), 1).ok_or_else(|| {
         let message = format!(
@@ -137,8 +142,9 @@ fn reserve_user_change(worker: &FrontWorker, sender: &User, respond: Responder) 
         );
         CommandError::new(ErrorCode::IngressRequestRateLimitExceeded, message)
     })?;
+    let permit = worker.take_permit(client);
     Ok(Box::new(move |worker, context, result| {
-        drop(charge);
+        drop((charge, permit));
         respond(worker, context, result);
     }))
 }
@@ -157,7 +163,7 @@ pub fn update_user(worker: &mut FrontWorker, context: &mut dyn Context, request:
         change: UserChange::Update { verifier, roles, auto_create_region },
     };
     let (client, secret) = (request.client, Secret::parse(arguments)?);
-    let respond = reserve_user_change(worker, &request.user, request.respond)?;
+    let respond = reserve_user_change(worker, &request.user, &request.client, request.respond)?;
     match secret {
         Some(secret) => secret.run_command(worker, context, client, respond, |verifier| build_command(Some(verifier))),
         None => worker.run_catalog_command(context, client, build_command(None), respond),
@@ -176,7 +182,7 @@ pub fn change_roles(worker: &mut FrontWorker, context: &mut dyn Context, request
     }
     let change = if command_name == "grantRolesToUser" { UserChange::GrantRoles } else { UserChange::RevokeRoles };
     let command = Command::ChangeUser { actor: request.user.to_actor(), name, change: change(roles) };
-    let respond = reserve_user_change(worker, &request.user, request.respond)?;
+    let respond = reserve_user_change(worker, &request.user, &request.client, request.respond)?;
     worker.run_catalog_command(context, request.client, command, respond);
     Ok(())
 }
@@ -185,7 +191,7 @@ pub fn drop_user(worker: &mut FrontWorker, context: &mut dyn Context, request: C
     request.require_any_role(&[Role::UserAdmin])?;
     let name = validate_name("user", Arguments::from_command(&request.command.body, &[])?.get_required("dropUser")?)?;
     let command = Command::ChangeUser { actor: request.user.to_actor(), name, change: UserChange::Drop };
-    let respond = reserve_user_change(worker, &request.user, request.respond)?;
+    let respond = reserve_user_change(worker, &request.user, &request.client, request.respond)?;
     worker.run_catalog_command(context, request.client, command, respond);
     Ok(())
 }
