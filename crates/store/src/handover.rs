@@ -12,9 +12,10 @@ use crate::recovery::rebuild::RebuildCoordinator;
 use crate::warm_up::WarmUps;
 use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::region_map::NodeList;
+use hearthdb_protocol::replication::ReplicaState;
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::worker::Context;
-use hearthdb_replication::GroupStatus;
+use hearthdb_replication::{FollowerStatus, GroupStatus};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -51,6 +52,8 @@ const BALANCING_ATTEMPTS: [Attempt; 8] = [
 ];
 /// The longest wait for the warm-up of a successor. In a stop it counts from the start of the stop.
 pub(crate) const WARM_UP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The attempts and the warm-up of a transfer continue after its successor has lagged for less than this.
+const MAX_SUCCESSOR_LAG: Duration = Duration::from_secs(10);
 const REJECTION_INTERVAL: Duration = Duration::from_millis(500);
 const PERSISTENT_REJECTION: Duration = Duration::from_secs(3);
 const REJECTION_LIFETIME: Duration = Duration::from_millis(1200);
@@ -62,6 +65,8 @@ pub(crate) enum Condition {
     Healthy,
     /// A replica is catching up, committed entries wait to be applied, or log writes are slow.
     Lagging,
+    /// Some front reaches most of the peers, but not this worker.
+    PartlyUnreachable,
     DiskFull,
     CheckpointsStalled,
     /// No other node, or no front, has been able to connect to this one.
@@ -88,6 +93,8 @@ struct Drain {
 struct Backoff {
     start_time: Instant,
     attempt_count: usize,
+    /// When the shard last had a successor.
+    plan_time: Instant,
 }
 
 struct Rejection {
@@ -174,20 +181,23 @@ impl Handover {
     ) {
         let now = context.get_time();
         let status = host.replication.get_status(shard);
-        let Some(plan) = status.and_then(|status| self.create_plan(host, coordinator, shard, &status, target)) else {
-            self.warm_ups.cancel_pass(shard);
-            self.backoffs.remove(&shard);
+        let Some(plan) = status.as_ref().and_then(|status| self.create_plan(host, coordinator, shard, status, target))
+        else {
+            let mut followers = status.iter().flat_map(|status| &status.followers);
+            self.suspend_transfer(shard, followers.find(|follower| target.first() == Some(&follower.node)), now);
             if self.drains.extract_if(.., |drain| drain.shard == shard).count() > 0 {
                 leaders.call_service(context, host, shard, |service, context| service.set_draining(context, false));
             }
             return;
         };
         let is_idle = self.drains.is_empty();
+        let backoff =
+            self.backoffs.entry(shard).or_insert(Backoff { start_time: now, attempt_count: 0, plan_time: now });
+        backoff.plan_time = now;
         if let Some(drain) = self.drains.iter_mut().find(|drain| drain.shard == shard) {
             drain.successors = plan.successors;
             return;
         }
-        let backoff = self.backoffs.entry(shard).or_insert(Backoff { start_time: now, attempt_count: 0 });
         if let Some(duration) = self.warm_ups.warm_successor(context, host, shard, plan.successors[0]) {
             // A change of the successor must not prolong a stop.
             let duration = if self.condition == Condition::Stopping { now - self.condition_time } else { duration };
@@ -206,7 +216,7 @@ impl Handover {
         let is_urgent =
             self.condition == Condition::Stopping || (host.is_corrupt(shard) && coordinator.is_corruption_recent(now));
         if is_urgent || (is_due && (plan.is_required || is_idle)) {
-            *backoff = Backoff { start_time: now, attempt_count: backoff.attempt_count + 1 };
+            *backoff = Backoff { start_time: now, attempt_count: backoff.attempt_count + 1, plan_time: now };
             let deadline = now + Duration::from_millis(attempt.drain_timeout_ms);
             tracing::info!(%shard, timeout_ms = attempt.drain_timeout_ms, "draining for a leader transfer");
             self.drains.push(Drain { shard, successors: plan.successors, deadline, aborts: attempt.aborts });
@@ -252,6 +262,21 @@ impl Handover {
         self.warm_ups.cancel_pass(shard);
     }
 
+    /// Discards the progress of a transfer that has no successor now, unless `successor` only lags for a moment, and so
+    /// keeps its working sets.
+    fn suspend_transfer(&mut self, shard: ShardId, successor: Option<&FollowerStatus>, now: Instant) {
+        let is_running = |follower: &FollowerStatus| {
+            follower.state == Some(ReplicaState::Recovered) && !self.is_peer_stopping(follower.node)
+        };
+        let may_continue = self.condition != Condition::Stopping
+            && self.backoffs.get(&shard).is_some_and(|backoff| now - backoff.plan_time < MAX_SUCCESSOR_LAG)
+            && successor.is_some_and(is_running);
+        if !may_continue {
+            self.warm_ups.cancel_pass(shard);
+            self.backoffs.remove(&shard);
+        }
+    }
+
     fn create_plan(
         &self,
         host: &ReplicaHost,
@@ -271,7 +296,7 @@ impl Handover {
             successors.retain(|node| !self.rejections.contains_key(node));
         }
         successors.sort_by_key(|node| target.iter().position(|other| other == node).unwrap_or(usize::MAX));
-        let is_unusable = self.condition >= Condition::DiskFull || host.is_corrupt(shard);
+        let is_unusable = self.condition >= Condition::PartlyUnreachable || host.is_corrupt(shard);
         let is_replaced = !target.contains(&host.address.node) && is_target_voting(&status.membership, target);
         if !is_unusable {
             successors.retain(|node| if is_replaced { target.contains(node) } else { target.first() == Some(node) });
@@ -282,5 +307,31 @@ impl Handover {
         }
         let awaits_warm_up = is_stopping || !is_unusable;
         (!successors.is_empty()).then_some(Plan { successors, is_required: is_unusable || is_replaced, awaits_warm_up })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn continue_the_attempts_of_a_transfer_after_a_short_lag() {
+        let (shard, start_time) = (ShardId { index: 2, ..ShardId::CATALOG }, Instant::default());
+        let recovered = Some(ReplicaState::Recovered);
+        for (state, lag_s, is_kept) in
+            [(recovered, 1, true), (recovered, 10, false), (Some(ReplicaState::Recovering), 1, false), (None, 1, false)]
+        {
+            let mut handover = Handover::default();
+            handover.backoffs.insert(shard, Backoff { start_time, attempt_count: 3, plan_time: start_time });
+            let successor = FollowerStatus {
+                node: NodeId(1),
+                state,
+                match_index: 0,
+                disk: Default::default(),
+                is_caught_up: false,
+            };
+            handover.suspend_transfer(shard, Some(&successor), start_time + Duration::from_secs(lag_s));
+            assert_eq!(handover.backoffs.contains_key(&shard), is_kept, "state={state:?} lag_s={lag_s}");
+        }
     }
 }
