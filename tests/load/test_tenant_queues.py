@@ -103,3 +103,11 @@ def test_changes_of_a_large_user_do_not_delay_revocations(cluster: Cluster, is_t
         require_condition(cluster.client.admin.command("createUsers", users)["n"] == 100, "the users are created")
     commands = [{"grantRolesToUser": f"member_{index}", "roles": roles[:1]} for index in range(800)]
     check_other_users(cluster, Load("sign_up", [encode_message("admin", command) for command in commands], 800))
+
+
+@with_trigger
+@pytest.mark.known_issue("A front reads its connections in turn, whatever their users", is_deterministic=False)
+def test_refused_statements_do_not_delay_a_large_write(cluster: Cluster, is_triggered: bool) -> None:
+    """3,000 connections, or 30, repeat a `find` of 47 KB on a database that their user may not read."""
+    message = encode_message("other", {"find": "entries", "filter": {"name": {"$in": [None] * 8000}}})
+    check_other_users(cluster, Load("reader", message, 3000 if is_triggered else 30))

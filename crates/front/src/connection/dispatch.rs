@@ -449,7 +449,8 @@ impl FrontWorker {
                 })
             });
             if let Err(failure) = result {
-                rejection_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
+                rejection_record
+                    .inspect(|record| record.log_outcome(&Err(failure.error.clone()), &mut worker.directory));
                 worker.send_failure(context, &request, failure);
             }
         });
