@@ -95,6 +95,8 @@ pub enum EntryKey {
     Archives,
     /// Since cluster version 5. The `Entry::Archives` that have been stopped or replaced by another URL.
     FormerArchives,
+    /// Since cluster version 5.
+    ArchiveOwner,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +112,8 @@ pub enum Entry {
     DeferredDrop(DatabaseId, Home),
     /// Absent if no region has one.
     Archives(Vec<RegionArchive>),
+    /// History nonces that identify the cluster in its archives, also once the catalog no longer retains them.
+    ArchiveOwner(Vec<u64>),
 }
 
 impl Entry {
@@ -131,6 +135,10 @@ impl Entry {
 
     pub fn into_archives(self) -> Option<Vec<RegionArchive>> {
         if let Self::Archives(archives) = self { Some(archives) } else { None }
+    }
+
+    pub fn into_archive_owner(self) -> Option<Vec<u64>> {
+        if let Self::ArchiveOwner(nonces) = self { Some(nonces) } else { None }
     }
 
     pub fn into_topology(self) -> Option<Arc<Topology>> {
@@ -569,6 +577,24 @@ pub enum DirectoryRequest {
     ReadSnapshot { history_number: u64, feed: Feed, start_key: Bytes },
     /// Returns `Claim` once the promise is durable.
     ClaimHistory(HistoryClaim),
+}
+
+impl DirectoryRequest {
+    /// Returns whether the request or its response can occupy a slow link for longer than a proof or a heartbeat may wait.
+    pub fn is_bulk(&self) -> bool {
+        const MAX_INTERACTIVE_PUSH_BYTES: usize = 32 << 10;
+        match self {
+            Self::ReadFeed { .. } | Self::ReadSnapshot { .. } => true,
+            Self::Push(push) => push.count_batch_bytes() > MAX_INTERACTIVE_PUSH_BYTES,
+            _ => false,
+        }
+    }
+}
+
+impl FeedPush {
+    pub fn count_batch_bytes(&self) -> usize {
+        self.batches.control.iter().chain(&self.batches.names).map(|batch| batch.changes.len()).sum()
+    }
 }
 
 /// The history to which the sequence numbers of a message belong.
