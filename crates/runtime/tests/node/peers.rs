@@ -315,9 +315,11 @@ fn combine_small_messages_from_a_front_to_the_workers_of_a_store() {
         transfer_to_workers(&sender, &store, build_payloads(10, 10));
         sender
     };
+    // The counter includes the writes of the tests that have held the lock before.
+    let earlier_count = count_relayed_writes();
     let other_store = start_sender(build_announcing_options("other-store"));
     (0..20).for_each(|_| transfer_to_workers(&other_store, &store, build_payloads(10, 10)));
-    assert_eq!(count_relayed_writes(), 0, "messages between stores must keep their order");
+    assert_eq!(count_relayed_writes(), earlier_count, "messages between stores must keep their order");
 
     // A connection takes part once the front has read the store's first frame on it.
     let (front, deadline) = (start_sender(build_options("front", NodeRole::Front)), Instant::now() + TIMEOUT);
