@@ -8,7 +8,7 @@
   document sequence. With older drivers, a command counts from two updates on.
 - **Why the [inference from connections](bulk-save-in-a-busy-pool.md) stays.** The fact cannot exist before an application's first
   bulk save on a front, nor for a bulk save of inserts, or of one document with an older driver. `test_reset_at_first_bulk_save` is such
-  a first save, and only the inference refuses its rerun. The inference only adds refusals, and permits nothing that the fact forbids.
+  a first save: without the inference, it and both cases of `test_reset_at_first_bulk_save_in_a_busy_pool` lost their saves again. The inference only adds refusals, and permits nothing that the fact forbids.
 - **Open.** Those same saves are lost after a failure that keeps the pool. No rule closes that while a program without bulk saves may
   reuse its session after a read-only abort: until its first bulk save arrives, the application has sent exactly that program's requests.
   The record is in memory, so each start of a front has a first save, and a collision in its 65,536 slots can evict an application.
