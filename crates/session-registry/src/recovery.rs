@@ -7,8 +7,9 @@
 //! - A copy has every record that its source held at the first request. From then on the source gives each front a map
 //!   that is at least as new as the requester's, so no front counts it toward a majority of the former voters.
 
-use crate::partition_map::{Partition, PartitionMap};
+use crate::partition_map::{Partition, PartitionMap, is_in_subtree};
 use crate::table::{Horizon, SessionTable, compute_age, compute_horizon};
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Address, Instant, NodeId, ShardId};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::message::Message;
@@ -18,7 +19,9 @@ use hearthdb_protocol::worker::Context;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// The interval grows by this much per `RECOVERIES_PER_RESEND_INTERVAL`, so that resends do not outrun their source.
 const RESEND_INTERVAL: Duration = Duration::from_millis(90);
+const RECOVERIES_PER_RESEND_INTERVAL: usize = 512;
 /// After this long without a page, a recovery no longer delays the store's readiness or other stores' copies.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A source discards a snapshot that was not requested for this long.
@@ -43,6 +46,8 @@ pub enum RecoveryCause {
 
 pub struct Recovery {
     id: u64,
+    /// The shard index of the partition.
+    index: u32,
     cause: RecoveryCause,
     map_version: u64,
     imports: BTreeMap<(ShardId, NodeId), Import>,
@@ -62,9 +67,9 @@ fn find_majority_horizon(horizons: impl Iterator<Item = Horizon>, node_count: us
 }
 
 impl Recovery {
-    pub fn new(context: &mut dyn Context, cause: RecoveryCause, map_version: u64) -> Self {
+    pub fn new(context: &mut dyn Context, index: u32, cause: RecoveryCause, map_version: u64) -> Self {
         let (id, progress_time) = (context.generate_random(), context.get_time());
-        Self { id, cause, map_version, imports: BTreeMap::new(), progress_time }
+        Self { id, index, cause, map_version, imports: BTreeMap::new(), progress_time }
     }
 
     pub fn get_id(&self) -> u64 {
@@ -89,14 +94,16 @@ impl Recovery {
             }
     }
 
-    /// Requests the missing pages. Returns whether the recovery has ended.
+    /// Requests the missing pages. The worker runs `recovery_count` recoveries. Returns whether the recovery has ended.
     pub fn advance_recovery(
         &mut self,
         context: &mut dyn Context,
         map: &PartitionMap,
         partition: &Partition,
         table: &mut SessionTable,
+        recovery_count: usize,
     ) -> bool {
+        let resend_interval = RESEND_INTERVAL * recovery_count.div_ceil(RECOVERIES_PER_RESEND_INTERVAL) as u32;
         let (is_split, now) = (matches!(self.cause, RecoveryCause::Split), context.get_time());
         let source = map.find_parent(partition.shard.index).filter(|_| is_split).unwrap_or(partition);
         let mut voters = source.voters.clone();
@@ -108,7 +115,7 @@ impl Recovery {
         for &node in &nodes {
             let position = match self.imports.get(&(source.shard, node)) {
                 Some(Import::Complete { .. }) => continue,
-                Some(&Import::Running { request_time, .. }) if now - request_time < RESEND_INTERVAL => continue,
+                Some(&Import::Running { request_time, .. }) if now - request_time < resend_interval => continue,
                 Some(&Import::Running { position, .. }) => position,
                 None => CopyPosition::default(),
             };
@@ -155,7 +162,10 @@ impl Recovery {
             matches!(&self.cause, RecoveryCause::Promotion { new_voters, .. } if new_voters.contains(&node));
         let request =
             CopyRequest { recovery_id: self.id, source, map_version: self.map_version, accepts_partial_copy, position };
-        let message = Message::Session(SessionMessage::CopyRequest(request));
+        let message = Message::Session(match is_version_5_active() {
+            true => SessionMessage::SubtreeCopyRequest(request, self.index),
+            false => SessionMessage::CopyRequest(request),
+        });
         context.send_message(Address { node, worker: source.worker }, &message);
         self.imports.insert((source, node), Import::Running { position, request_time: context.get_time() });
     }
@@ -167,7 +177,8 @@ impl Recovery {
             return;
         }
         self.progress_time = now;
-        page.records.into_iter().for_each(|(session, record)| table.import_record(session, record, now));
+        let records = page.records.into_iter().filter(|(session, _)| is_in_subtree(*session, self.index));
+        records.for_each(|(session, record)| table.import_record(session, record, now));
         match page.next_position {
             Some(position) => self.request_page(context, page.request.source, node, position),
             None => {
@@ -195,18 +206,22 @@ pub struct Exports {
 }
 
 impl Exports {
+    /// Sends a page of the records in the subtree of `subtree_index`.
     pub fn handle_request(
         &mut self,
         context: &mut dyn Context,
         from: Address,
         request: CopyRequest,
+        subtree_index: u32,
         table: &SessionTable,
         is_partial: bool,
     ) {
         let now = context.get_time();
         let snapshot = self.snapshots.entry((request.recovery_id, request.source)).or_insert_with(|| {
             self.last_snapshot_time = Some(now);
-            let (id, records, horizon) = (context.generate_random(), table.export_records(now), table.get_horizon());
+            let records =
+                table.export_records(now).filter(|(session, _)| is_in_subtree(*session, subtree_index)).collect();
+            let (id, horizon) = (context.generate_random(), table.get_horizon());
             Snapshot { id, records, horizon, is_partial, request_time: now, is_complete: false }
         });
         let start_index = if request.position.snapshot_id == snapshot.id { request.position.index } else { 0 };

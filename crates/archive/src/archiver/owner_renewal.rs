@@ -1,5 +1,5 @@
-//! Renews the cluster's nonces in the former archives, which have neither uploads nor expiry to do that. Without it, an
-//! erasure would spare their logs once the catalog no longer retains a stored nonce.
+//! Renews the cluster's nonces in the former archives, which have neither uploads nor expiry to do that. Without it, a
+//! region restore would take their logs for another cluster's once the catalog no longer retains a stored nonce.
 //!
 //! The first data shard of each region tries once per leader of the catalog. A former archive may have been deleted, so a
 //! failure is not reported in the shard's state.
@@ -43,7 +43,7 @@ impl OwnerRenewal {
             // A failure in one archive does not stop the others.
             Vec::from_iter(archives.iter().map(renew_archive)).into_iter().collect()
         };
-        self.job = Some(context.spawn_job(Job::new(JobClass::Archive, run_job)));
+        self.job = Some(context.spawn_job(Job::new(JobClass::ArchiveRequest, run_job)));
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {
