@@ -6,6 +6,7 @@
 //! - Memory depends on the operations in progress, not on the number of databases, users or queued moves.
 
 mod archives;
+mod blocked_queues;
 mod commands;
 mod databases;
 mod decided_moves;
@@ -45,6 +46,7 @@ use hearthdb_protocol::topology::{NodeDescriptor, Topology};
 use hearthdb_storage::ReadMode;
 use ordering::CommandOrdering;
 use recovery::lost_moves::LostMoveScan;
+use recovery::lost_shard_moves::LostShardMoves;
 use recovery::lost_shards::LostShards;
 use region_removal::RegionRemoval;
 use regions::Regions;
@@ -85,6 +87,7 @@ enum Work {
     MergeLostChanges(RegionId),
     EndLostDrops,
     ExpireLastDrops,
+    PublishArchiveOwner,
     ResumeMove(ShardId, UnusedCopy),
 }
 
@@ -95,12 +98,14 @@ struct Catalog {
     tasks: Tasks,
     decided_moves: decided_moves::DecidedMoves,
     drop_period: last_drops::DropPeriod,
+    has_checked_archive_owner: bool,
     regions: Regions,
     region_removal: RegionRemoval,
     waiters: Waiters,
     ordering: CommandOrdering,
     lost_move_scan: LostMoveScan,
     lost_shards: LostShards,
+    lost_shard_moves: LostShardMoves,
     reader: Reader,
     /// Work whose row the next read job fetches.
     unread_work: Vec<(RowKey, Work)>,
@@ -110,6 +115,7 @@ struct Catalog {
     deferred_work: Vec<Work>,
     /// The queues whose `Work::StartMoves` is blocked.
     blocked_move_queues: FxHashSet<RegionPair>,
+    blocked_queues: blocked_queues::BlockedQueues,
     directory_waits: FxHashMap<RegionPair, moves::DirectoryWait>,
     /// Schemas are never deleted, so this one needs no read.
     last_used_schema: Option<Arc<str>>,
@@ -141,6 +147,7 @@ impl Catalog {
             }),
             Work::EndLostDrops => self.end_lost_drops(context).map(|()| self.lost_shards.has_pending_work = false),
             Work::ExpireLastDrops => self.expire_last_drops(context),
+            Work::PublishArchiveOwner => self.publish_archive_owner(context),
             Work::DropStaged(name) => self.drop_expired_database(context, name),
             Work::ResumeMove(shard, copy) => self.resume_move(context, *shard, copy),
             Work::MergeLostChanges(region) => self.merge_lost_changes(context, *region),
@@ -362,6 +369,9 @@ impl Catalog {
         });
         self.advance_resolved_queries(context);
         self.expire_staged_databases(context);
+        if !std::mem::replace(&mut self.has_checked_archive_owner, true) {
+            self.run_work(context, Work::PublishArchiveOwner);
+        }
         if now >= self.next_generation_time {
             self.next_generation_time = now + GENERATION_DURATION;
             self.state.drop_table(Table::Outcomes { generation: self.state.metadata.generation - 1 });
@@ -422,11 +432,12 @@ impl ShardService for Catalog {
     fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
         self.regions
             .iterate_divergence_merges()
-            .for_each(|(_, merge)| merge.handle_response(call, result.as_ref().ok()));
+            .for_each(|(_, merge)| merge.handle_response(context.get_time(), call, result.as_ref().ok()));
         match result {
             _ if self.lost_move_scan.owns_call(call) => self.handle_scan_response(context, call, result.ok()),
             _ if self.decided_moves.owns_call(call) => self.handle_probe_response(context, call, result.ok()),
             _ if self.lost_shards.owns_call(call) => self.lost_shards.handle_response(context, call, result.ok()),
+            _ if self.lost_shard_moves.owns_call(call) => self.lost_shard_moves.handle_response(call, result.ok()),
             Ok(Response::Lifecycle(response)) => self.run_work(context, Work::StepResponse { call, response }),
             Err(error) if self.tasks.find_caller(call).is_some() => self.tasks.repeat_step(call, error.to_string()),
             result => {
