@@ -1,0 +1,69 @@
+"""The archive copies and restores users whose roles exceed a message, or a store's memory budget."""
+
+from pathlib import Path
+
+import pytest
+
+from archives import FAST_UPLOADS, list_objects
+from harness import Cluster, assert_promise, require_condition, run_cluster, wait_until
+from markers import with_trigger
+from scenarios.archived_regions import HOME, SMALL_CLUSTER, ArchiveDirectory, flush_archives, run_region_restore
+
+MAX_ROLE_COUNT = 1000
+BATCH_USER_COUNT = 20
+MEMORY_BUDGET_MIB = 256
+
+
+def create_users(cluster: Cluster, user_count: int, role_count: int) -> None:
+    admin = cluster.client.admin
+    credentials = admin.command("usersInfo", "root", showCredentials=True)["users"][0]["credentials"]
+    roles = [{"role": "readWrite", "db": f"family_{index:050}"} for index in range(role_count)]
+    for start in range(0, user_count, BATCH_USER_COUNT):
+        names = (f"app_{index}" for index in range(start, start + BATCH_USER_COUNT))
+        reply = admin.command(
+            "createUsers", [{"user": name, "credentials": credentials, "roles": roles} for name in names]
+        )
+        require_condition(reply["n"] == BATCH_USER_COUNT, f"the users are created: {reply}")
+
+
+def archive_users(cluster: Cluster, archive: ArchiveDirectory) -> None:
+    archive.configure_region(cluster)
+    wait_until(lambda: list_objects(archive.objects, "catalog"), "the users are uploaded")
+    flush_archives(cluster)
+
+
+def read_peak_rss_mib(process_id: int) -> int:
+    status = dict(line.split(":", 1) for line in Path(f"/proc/{process_id}/status").read_text().splitlines())
+    return int(status["VmHWM"].split()[0]) >> 10
+
+
+@pytest.mark.slow
+@with_trigger
+@pytest.mark.known_issue("A region restore sends 1,000 users in one command, whatever their size")
+def test_region_restore_creates_users_with_many_roles(tmp_path: Path, is_triggered: bool) -> None:
+    """The users have 55 MB together. Those of the control have one role each."""
+    archive, user_count, role_count = ArchiveDirectory(tmp_path), 600, MAX_ROLE_COUNT if is_triggered else 1
+    with run_cluster([HOME], [*SMALL_CLUSTER, *FAST_UPLOADS]) as source, run_cluster([HOME], SMALL_CLUSTER) as target:
+        create_users(source, user_count, role_count)
+        archive_users(source, archive)
+        key_path = source.directory / "archive.key"
+        exit_status, output = run_region_restore(target, archive.url, key_path, HOME, "--with-users")
+        assert_promise(exit_status == 0 and f"users: {user_count} " in output, output)
+        assert len(target.client.admin.command("usersInfo", "app_599")["users"][0]["roles"]) == role_count
+
+
+@pytest.mark.slow
+@with_trigger
+@pytest.mark.known_issue("The leader of an archived region's first shard holds all users in memory")
+@pytest.mark.cluster_settings(
+    arguments=["--store-threads", 1, "--set", f"storage.memory_budget_bytes={MEMORY_BUDGET_MIB << 20}"]
+)
+def test_copy_of_the_users_stays_within_the_memory_budget(
+    small_cluster: Cluster, tmp_path: Path, is_triggered: bool
+) -> None:
+    """The users have 180 MB together. The control has no archive."""
+    create_users(small_cluster, 3000, MAX_ROLE_COUNT)
+    if is_triggered:
+        archive_users(small_cluster, ArchiveDirectory(tmp_path))
+    peak_mib = max(read_peak_rss_mib(node.pid) for node in small_cluster.list_nodes("store"))
+    assert_promise(peak_mib < 1.2 * MEMORY_BUDGET_MIB, f"a store exceeds its budget: {peak_mib=}")
