@@ -1,0 +1,56 @@
+"""A restore from an earlier copy of a cluster's archives does not depend on what the original has recorded since."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from archives import FAST_UPLOADS, list_objects
+from harness import assert_promise, run_cluster, wait_until
+from markers import with_trigger
+from scenarios.archived_regions import (
+    HOME,
+    NEAR_REGIONS,
+    OTHER_REGION,
+    SMALL_CLUSTER,
+    ArchiveDirectory,
+    flush_archives,
+    run_region_restore,
+)
+
+
+@with_trigger
+@pytest.mark.known_issue("A restore from a copy reads the other regions' original archives")
+def test_copy_keeps_a_database_that_has_moved_since(tmp_path: Path, is_triggered: bool) -> None:
+    """The control deletes the original archives. The target lacks the second region, whose name only the archive has."""
+    archive, regions = ArchiveDirectory(tmp_path), [HOME, OTHER_REGION]
+    with run_cluster(regions, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
+        for region in regions:
+            archive.configure_region(source, region)
+        for name, region in [("later", HOME), ("earlier", HOME)]:
+            source.create_named_database(name, region).entries.insert_one({})
+        source.client.admin.command("moveDatabase", "earlier", toRegion=OTHER_REGION)
+        source.client.earlier.entries.insert_one({})
+        wait_until(lambda: len(list_objects(archive.objects, "*.base-*")) == 3, "each stream has a base image")
+        wait_until(lambda: len(list_objects(archive.objects, "schemas")) == 2, "each region has listed the archives")
+        flush_archives(source)
+        stores = [node.name for node in source.list_nodes("store")]
+        for name in stores:
+            source.pause_node(name)
+        shutil.copytree(archive.objects, tmp_path / "copy")
+        for name in stores:
+            source.resume_node(name)
+        source.client.admin.command("moveDatabase", "later", toRegion=OTHER_REGION)
+        source.client.later.entries.insert_one({})
+        flush_archives(source)
+        key_path = Path(shutil.copy(source.directory / "archive.key", tmp_path))
+    if not is_triggered:
+        shutil.rmtree(archive.objects)
+    with run_cluster([HOME], SMALL_CLUSTER) as target:
+        for region in regions[::-1]:
+            exit_status, output = run_region_restore(
+                target, f"file://{tmp_path}/copy", key_path, region, "--to-region", HOME
+            )
+            assert exit_status == 0, output
+        counts = {name: target.client[name].entries.count_documents({}) for name in target.client.list_database_names()}
+        assert_promise(counts == {"earlier": 2, "later": 1}, f"{counts=}")
