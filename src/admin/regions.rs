@@ -48,7 +48,7 @@ pub struct ConfigureArgs {
     #[arg(long, requires = "archive")]
     retention_seconds: Option<u32>,
     /// Also erase and expire what other clusters have left at that URL. None of them may still use it
-    #[arg(long, requires = "archive")]
+    #[arg(long, requires = "retention_seconds")]
     take_over: bool,
     /// Stop the continuous backup, and leave its objects
     #[arg(long)]

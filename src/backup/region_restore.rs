@@ -4,7 +4,7 @@
 
 use super::existing_database::verify_existing_database;
 use super::list_histories;
-use super::users::{build_user_record, create_missing_users, has_users};
+use super::users::{build_user_record, create_missing_users, has_users, split_user_records};
 use crate::config::load_master_key;
 use crate::object_storage::ObjectStorage;
 use crate::output::print_reply;
@@ -205,17 +205,40 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         summary.report_failure("all databases", reason);
     }
     let catalog = reader.find_target_catalog().filter(|_| is_target_loss.get()).or(catalogs.first().copied());
-    // A cluster has at least one user, so a copy without any has only schemas.
-    let catalog = catalog.filter(|catalog| !catalog.users.is_empty());
-    if options.with_users && catalog.is_none() {
-        summary.report_failure("the users", "the newest copy of the catalog in the archive does not have them");
-    }
     // The target may have dropped the users of its predecessor, so only a restore of the predecessor's data creates them.
     let restores_predecessor = has_other_database.get() || (at.is_some() && !has_target_database.get());
     let predecessor_time_ms =
         reader.find_predecessor_time_ms().filter(|_| !is_target_loss.get() && !restores_predecessor);
-    if let Some(catalog) = catalog.filter(|_| options.with_users) {
-        for users in catalog.users.chunks(USER_BATCH_SIZE) {
+    if options.with_users {
+        let map_region = |region: &str| if region == options.region { target_region } else { region }.to_owned();
+        restore_archived_users(connection, &reader, catalog, predecessor_time_ms, map_region, &mut summary).await?;
+    }
+    print_reply(bson::serialize_to_document(&summary)?, connection.prints_json)?;
+    ensure!(summary.failed == 0, "the restore is incomplete");
+    Ok(())
+}
+
+/// With `predecessor_time_ms`, it creates no user, and only reports that one is missing.
+async fn restore_archived_users(
+    connection: &Connection,
+    reader: &Arc<RegionReader>,
+    catalog: Option<&CatalogBackup>,
+    predecessor_time_ms: Option<i64>,
+    map_region: impl Fn(&str) -> String,
+    summary: &mut Summary,
+) -> anyhow::Result<()> {
+    let (has_missing_database, own_reader, catalog) = (summary.failed > 0, reader.clone(), catalog.cloned());
+    let list_pages = move || catalog.map_or(Ok(Vec::new()), |catalog| own_reader.list_user_pages(&catalog));
+    let pages = run_blocking(list_pages).await.and_then(|pages| {
+        ensure!(!pages.is_empty(), "the newest copy of the catalog in the archive does not have them");
+        Ok(pages)
+    });
+    for page in pages.map_err(|error| summary.report_failure("the users", error)).unwrap_or_default() {
+        let reader = reader.clone();
+        let users = run_blocking(move || reader.read_users(page)).await;
+        let users = users.context("if their cluster still runs and has changed them, repeat the command");
+        let users = users.map_err(|error| summary.report_failure("some users", error)).unwrap_or_default();
+        for users in users.chunks(USER_BATCH_SIZE) {
             if let Some(time_ms) = predecessor_time_ms {
                 if has_users(connection, &Vec::from_iter(users.iter().map(|user| user.name.as_str()))).await? {
                     continue;
@@ -226,26 +249,18 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
                     DateTime::from_millis(time_ms).try_to_rfc3339_string()?
                 );
                 summary.report_failure("the users", reason);
-                break;
+                return Ok(());
             }
-            let documents = users.iter().map(|user| build_user_record(&build_user_description(user, true).try_into()?));
-            let map_region = |region: &str| if region == options.region { target_region } else { region }.to_owned();
-            let imported = create_missing_users(
-                connection,
-                documents.collect::<anyhow::Result<_>>()?,
-                map_region,
-                summary.failed > 0,
-            )
-            .await?;
-            summary.users += imported.created_count;
-            imported
-                .failures
-                .into_iter()
-                .for_each(|(name, reason)| summary.report_failure(&format!("user {name:?}"), reason));
+            let records = users.iter().map(|user| build_user_record(&build_user_description(user, true).try_into()?));
+            for records in split_user_records(records.collect::<anyhow::Result<_>>()?)? {
+                let imported = create_missing_users(connection, records, &map_region, has_missing_database).await?;
+                summary.users += imported.created_count;
+                for (name, reason) in imported.failures {
+                    summary.report_failure(&format!("user {name:?}"), reason);
+                }
+            }
         }
     }
-    print_reply(bson::serialize_to_document(&summary)?, connection.prints_json)?;
-    ensure!(summary.failed == 0, "the restore is incomplete");
     Ok(())
 }
 

@@ -23,6 +23,20 @@ pub fn build_user_record(user: &Document) -> anyhow::Result<Document> {
     }))
 }
 
+/// Splits items of `createUsers` into commands of about `MAX_ENTRY_BYTES`.
+pub fn split_user_records(records: Vec<Document>) -> anyhow::Result<Vec<Vec<Document>>> {
+    let (mut batches, mut batch_bytes) = (Vec::<Vec<Document>>::new(), MAX_ENTRY_BYTES);
+    for record in records {
+        if batch_bytes >= MAX_ENTRY_BYTES {
+            batches.push(Vec::new());
+            batch_bytes = 0;
+        }
+        batch_bytes += record.to_vec()?.len();
+        batches.last_mut().expect("the first record starts a batch").push(record);
+    }
+    Ok(batches)
+}
+
 /// Returns the number of users.
 pub async fn dump_users(connection: &Connection, archive: &mut ArchiveWriter) -> anyhow::Result<i64> {
     let command = doc! {"usersInfo": 1, "showCredentials": true, "limit": MAX_PAGE_SIZE};

@@ -85,7 +85,7 @@ def test_successor_restores_and_erases_after_a_takeover(
     assert restore_copy(database, at_time).entries.distinct("_id") == ["source"]
 
     assert admin.command("eraseDatabase", name, check=False)["code"] == 20
-    target.run_cli("configure-region", HOME, "--archive", archive.url, "--take-over")
+    target.run_cli("configure-region", HOME, "--archive", archive.url, "--take-over", "--retention-seconds", YEAR_S)
     admin.command("eraseDatabase", name)
     assert admin.command("restoreDatabase", name, atTime=at_time, check=False)["code"] == 26
 
@@ -142,7 +142,7 @@ def test_region_restore_follows_the_schema_of_the_source(
     other_ttl = {"key": {"seen_at": 1}, "name": "seen", "expireAfterSeconds": YEAR_S}
     apply_indexes(target.client, "journal", build_ttl_index(HOUR_S), other_ttl)
     apply_indexes(target.client, "journal", build_ttl_index(HOUR_S))
-    archive.configure_region(target, HOME, **({"takeOver": True} if takes_over else {}))
+    archive.configure_region(target, HOME, **({"takeOver": True, "retentionSeconds": YEAR_S} if takes_over else {}))
     wait_until(lambda: len(list_objects(archive.objects, "schemas")) == 2, "the target has uploaded its schemas")
     time.sleep(max(0, expiry_time + 1 - time.monotonic()))
     exit_status, output = run_region_restore(target, archive.url, key_path, HOME, database.name)

@@ -32,14 +32,49 @@ def archive_users(cluster: Cluster, archive: ArchiveDirectory) -> None:
     flush_archives(cluster)
 
 
+def count_pages(archive: ArchiveDirectory) -> int:
+    return sum(path.name != "index" for path in list_objects(archive.objects, "users/*/*"))
+
+
 def read_peak_rss_mib(process_id: int) -> int:
     status = dict(line.split(":", 1) for line in Path(f"/proc/{process_id}/status").read_text().splitlines())
     return int(status["VmHWM"].split()[0]) >> 10
 
 
+def test_pages_follow_the_users(tmp_path: Path) -> None:
+    """The users grow to several pages, change in a later term, and shrink to one page."""
+    archive, user_count = ArchiveDirectory(tmp_path), 80
+    with run_cluster([HOME], [*SMALL_CLUSTER, *FAST_UPLOADS]) as source, run_cluster([HOME], SMALL_CLUSTER) as target:
+        admin, key_path = source.client.admin, source.directory / "archive.key"
+
+        def restores_users(expected_names: set[str]) -> bool:
+            for user in target.client.admin.command("usersInfo", 1)["users"]:
+                if user["user"] not in {"root", *expected_names}:
+                    target.client.admin.command("dropUser", user["user"])
+            exit_status, _ = run_region_restore(target, archive.url, key_path, HOME, "--with-users")
+            users = target.client.admin.command("usersInfo", 1)["users"]
+            return exit_status == 0 and {user["user"] for user in users} == {"root", *expected_names}
+
+        archive_users(source, archive)
+        create_users(source, user_count, MAX_ROLE_COUNT)
+        names = {f"app_{index}" for index in range(user_count)}
+        wait_until(lambda: restores_users(names) and count_pages(archive) == 3, "the users are in three pages")
+
+        for store in source.list_nodes("store"):
+            source.wait_for_replicas(HOME)
+            source.restart_node(store.name)
+        admin.command("dropUser", "app_0")
+        names.remove("app_0")
+        wait_until(lambda: restores_users(names) and count_pages(archive) == 3, "the pages are replaced")
+
+        for name in names - {"app_1"}:
+            admin.command("dropUser", name)
+        wait_until(lambda: not list_objects(archive.objects, "users/*/*"), "the pages are deleted")
+        assert restores_users({"app_1"})
+
+
 @pytest.mark.slow
 @with_trigger
-@pytest.mark.known_issue("A region restore sends 1,000 users in one command, whatever their size")
 def test_region_restore_creates_users_with_many_roles(tmp_path: Path, is_triggered: bool) -> None:
     """The users have 55 MB together. Those of the control have one role each."""
     archive, user_count, role_count = ArchiveDirectory(tmp_path), 600, MAX_ROLE_COUNT if is_triggered else 1
@@ -54,7 +89,6 @@ def test_region_restore_creates_users_with_many_roles(tmp_path: Path, is_trigger
 
 @pytest.mark.slow
 @with_trigger
-@pytest.mark.known_issue("The leader of an archived region's first shard holds all users in memory")
 @pytest.mark.cluster_settings(
     arguments=["--store-threads", 1, "--set", f"storage.memory_budget_bytes={MEMORY_BUDGET_MIB << 20}"]
 )

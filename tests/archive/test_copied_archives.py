@@ -3,8 +3,6 @@
 import shutil
 from pathlib import Path
 
-import pytest
-
 from archives import FAST_UPLOADS, list_objects
 from harness import assert_promise, run_cluster, wait_until
 from markers import with_trigger
@@ -20,9 +18,8 @@ from scenarios.archived_regions import (
 
 
 @with_trigger
-@pytest.mark.known_issue("A restore from a copy reads the other regions' original archives")
 def test_copy_keeps_a_database_that_has_moved_since(tmp_path: Path, is_triggered: bool) -> None:
-    """The control deletes the original archives. The target lacks the second region, whose name only the archive has."""
+    """The control deletes the original archives. Only the archive names the second region."""
     archive, regions = ArchiveDirectory(tmp_path), [HOME, OTHER_REGION]
     with run_cluster(regions, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
         for region in regions:

@@ -4,14 +4,13 @@ from pathlib import Path
 
 import pytest
 
-from archives import FAST_UPLOADS, mark_time
-from harness import assert_promise, run_cluster
+from archives import FAST_UPLOADS, list_objects, mark_time
+from harness import assert_promise, run_cluster, wait_until
 from markers import with_trigger
 from scenarios.archived_regions import HOME, SMALL_CLUSTER, ArchiveDirectory, flush_archives, run_region_restore
 
 
 @with_trigger
-@pytest.mark.known_issue("A region restore to a time after a log's head omits that log's later databases")
 def test_region_restore_has_the_databases_of_its_time_or_fails(tmp_path: Path, is_triggered: bool) -> None:
     """The region is lost during an outage of its archive, in which it has created a database. The control has none."""
     archive = ArchiveDirectory(tmp_path)
@@ -24,6 +23,7 @@ def test_region_restore_has_the_databases_of_its_time_or_fails(tmp_path: Path, i
         at_time = mark_time()
         if not is_triggered:
             flush_archives(source)
+        source.close_clients()
         source.kill_running_nodes()
         archive.replace_link(archive.objects)
         key_path = source.directory / "archive.key"
@@ -32,3 +32,31 @@ def test_region_restore_has_the_databases_of_its_time_or_fails(tmp_path: Path, i
             assert_promise(exit_status == 1 and "has no commits after" in output, output)
         else:
             assert (exit_status, target.client.user_a.entries.count_documents({})) == (0, 1), output
+
+
+@pytest.mark.parametrize("has_head", [True, False])
+def test_region_restore_reports_one_shard_without_uploads(tmp_path: Path, has_head: bool) -> None:
+    """One log has an earlier head, as after its leader's credentials have expired, or none. The others are current."""
+    archive = ArchiveDirectory(tmp_path)
+    with run_cluster([HOME], [*SMALL_CLUSTER, *FAST_UPLOADS]) as source, run_cluster([HOME], SMALL_CLUSTER) as target:
+        archive.configure_region(source)
+        flush_archives(source)
+        schemas_path = wait_until(lambda: list_objects(archive.objects, "schemas"), "the schemas are uploaded")[0]
+        head_path = next(path for path in list_objects(archive.objects, "head") if path.parent != schemas_path.parent)
+        earlier_head, at_time = head_path.read_bytes(), mark_time()
+        flush_archives(source)
+        copy_directory, key_path = tmp_path / "copy", source.directory / "archive.key"
+
+        def restore_new_copy(*flags: str) -> tuple[int, str]:
+            for name in ("manifest", "schemas", "head"):
+                for path in list_objects(archive.objects, name):
+                    if has_head or path != head_path:
+                        copy_path = copy_directory / path.relative_to(archive.objects)
+                        copy_path.parent.mkdir(parents=True, exist_ok=True)
+                        copy_path.write_bytes(earlier_head if path == head_path else path.read_bytes())
+            return run_region_restore(target, f"file://{copy_directory}", key_path, HOME, *flags)
+
+        # The first shard of a new region learns of the others with its next heartbeat.
+        message = "has no commits after" if has_head else "shards have uploaded"
+        wait_until(lambda: message in restore_new_copy("--at", at_time.isoformat())[1], "the restore fails")
+        assert restore_new_copy()[0] == (0 if has_head else 1)

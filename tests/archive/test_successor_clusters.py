@@ -79,7 +79,7 @@ def test_region_restore_omits_the_users_of_a_former_cluster(
     successor.restore_region(successor.former_archive, "--with-users")
     admin.command("dropUser", "ada")
     former_paths = set(list_objects(archive.objects, "catalog"))
-    archive.configure_region(cluster, takeOver=True)
+    archive.configure_region(cluster, retentionSeconds=3600, takeOver=True)
     cluster.client.user_a.entries.insert_one({"_id": "target"})
     for name in ("user_a", "user_b"):
         wait_for_archive(cluster.client[name], mark_time())
@@ -105,7 +105,9 @@ def test_region_restore_reports_a_name_that_was_created_again(
 ) -> None:
     """The successor archives a new, empty `user_a` before the restore. The control archives it to a new URL."""
     cluster, archive = successor.cluster, successor.former_archive
-    (archive if is_triggered else ArchiveDirectory(tmp_path, "new")).configure_region(cluster, takeOver=True)
+    (archive if is_triggered else ArchiveDirectory(tmp_path, "new")).configure_region(
+        cluster, retentionSeconds=3600, takeOver=True
+    )
     wait_for_archive(cluster.create_named_database(), mark_time())
     exit_status, output = run_region_restore(cluster, archive.url, successor.key_path)
     assert_promise(exit_status == 1 and '"user_a"' in output, f"the restore succeeds without user_a: {output}")
@@ -134,7 +136,7 @@ def test_region_restore_reports_a_name_that_was_created_before_the_archive(
         cluster.create_named_database()
     else:
         successor.restore_region(archive, "user_a")
-    archive.configure_region(cluster, takeOver=True)
+    archive.configure_region(cluster, retentionSeconds=3600, takeOver=True)
     wait_for_archive(cluster.client.user_a, mark_time())
     cluster.client.drop_database("user_a")
     flush_archives(cluster)
@@ -152,7 +154,7 @@ def test_region_restore_without_a_loss_omits_the_users_of_a_former_cluster(succe
     """The successor drops a user, and repeats the restore once the archive has its own copies of the databases."""
     cluster, archive, admin = successor.cluster, successor.former_archive, successor.cluster.client.admin
     successor.restore_region(archive, "--with-users")
-    archive.configure_region(cluster, takeOver=True)
+    archive.configure_region(cluster, retentionSeconds=3600, takeOver=True)
     for name in ("user_a", "user_b"):
         wait_for_archive(cluster.client[name], mark_time())
     successor.restore_region(archive, "--with-users")

@@ -251,7 +251,7 @@ impl Archiver {
         } else if self.owner_renewal.owns_job(job) {
             self.owner_renewal.handle_job(output);
         } else if let Some(copy) = self.catalog_copies.iter_mut().find(|copy| copy.owns_job(job)) {
-            copy.handle_job(output);
+            copy.handle_job(context, output);
         } else if self.requests.owns_job(job) {
             self.requests.handle_job(context, job, output);
         } else {

@@ -1,6 +1,6 @@
 //! The schemas and users of a cluster, which the restore of a region needs besides its databases.
 
-use hearthdb_protocol::archive::RegionArchive;
+use hearthdb_protocol::archive::{LogId, RegionArchive};
 use hearthdb_protocol::catalog::{Schema, User};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -8,7 +8,11 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CatalogBackup {
     pub schemas: Vec<(String, Schema)>,
+    /// Empty if they are in pages (`user_pages`).
     pub users: Vec<Arc<User>>,
+    /// That from which it was read.
+    #[serde(skip)]
+    pub(crate) log: Option<LogId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -17,4 +21,6 @@ pub(crate) struct SchemaBackup {
     pub schemas: Vec<(String, Schema)>,
     /// Those of all regions.
     pub archives: Vec<RegionArchive>,
+    /// The region's data shards, each of which writes one log.
+    pub shard_count: usize,
 }

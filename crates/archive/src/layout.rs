@@ -10,6 +10,7 @@
 //! logs/LOG/undated                         ranges of commit times (`undated`); exists only after a wrong clock
 //! logs/LOG/catalog                         a Unix time and a `CatalogBackup`; in the log of the region's first data shard
 //! logs/LOG/schemas                         a Unix time and a `SchemaBackup`; beside it, since cluster version 5
+//! logs/LOG/users/TERM/NAME                 the users, if they exceed one page (`user_pages`); since cluster version 5
 //! logs/LOG/LEVEL/SEQUENCE                  level 0 is a segment, and higher levels are merged indexes (`segment`)
 //! databases/HA/HASH/STREAM.key             `Option<Descriptor>`; `None` after an erasure
 //! databases/HA/HASH/STREAM.published       no bytes; the key had been uploaded; since cluster version 5
@@ -35,6 +36,7 @@ pub(crate) const EXPIRED_DIRECTORY: &str = "expired";
 pub(crate) const CATALOG_OBJECT: &str = "catalog";
 pub(crate) const OWNER_OBJECT: &str = "owner";
 pub(crate) const SCHEMAS_OBJECT: &str = "schemas";
+pub(crate) const USERS_DIRECTORY: &str = "users";
 /// The values of `HA`.
 pub(crate) const PARTITION_COUNT: u64 = 256;
 

@@ -34,6 +34,7 @@ mod state;
 mod stream_order;
 mod undated;
 mod upload;
+mod user_pages;
 
 pub use archiver::{Archiver, CopyChange, CopyChangeRows, CopyPage, ListedCopy, ShardClock, ShardFormat};
 pub use catalog_backup::CatalogBackup;
@@ -42,6 +43,6 @@ pub use error::ArchiveError;
 pub use layout::EndReason;
 pub use memory_store::MemoryObjectStore;
 pub use object_store::{ArchiveSettings, ObjectStore, ObjectStoreFactory, PartialUpload, PutMode, ReadRequest};
-pub use region_reader::{ArchivedDatabase, ArchivedState, RegionReader};
+pub use region_reader::{ArchivedDatabase, ArchivedState, RegionReader, UserPage};
 pub use restore::RestoreSource;
 pub use state::{ROOT_KEYSPACE, ShardRoot};

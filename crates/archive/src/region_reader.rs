@@ -11,11 +11,14 @@ use crate::object_store::{Bucket, ObjectStoreFactory};
 use crate::ownership::LogOwners;
 use crate::restore::{RestoreReader, RestoreSource};
 use crate::retention::{list_logs, read_expired_time, read_log_objects, split_results};
-use crate::siblings::Siblings;
+use crate::siblings::{Siblings, select_locations};
 use crate::undated::{UndatedPeriods, read_undated_periods};
+use crate::user_pages::{list_pages, read_page};
 use hearthdb_base::{CommitTime, DatabaseId};
 use hearthdb_protocol::archive::{LogId, RegionArchive, RestorePlan, RestorePoint, SecretKey};
+use hearthdb_protocol::catalog::User;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 pub struct ArchivedDatabase {
     /// The directory of its objects if they are too corrupt to tell.
@@ -38,6 +41,12 @@ pub enum ArchivedState {
     Departed { database: DatabaseId, epoch: u64, reason: String },
 }
 
+/// Some of the users of a `CatalogBackup`.
+pub enum UserPage {
+    Loaded(Vec<Arc<User>>),
+    Stored { path: String },
+}
+
 pub struct RegionReader {
     bucket: Bucket,
     archive: RegionArchive,
@@ -47,6 +56,8 @@ pub struct RegionReader {
     closed_logs: BTreeSet<LogId>,
     undated_periods: UndatedPeriods,
     expired_time: CommitTime,
+    /// The data shards that the region had at the newest copy of its schemas. Release 0.4.0 does not record them.
+    shard_count: Option<usize>,
     /// The copies that the clusters which have used the archive have left, the newest first.
     catalogs: Vec<(LogId, CatalogBackup)>,
     owners: LogOwners,
@@ -90,18 +101,20 @@ impl RegionReader {
         let (schema_copies, damaged_schemas) =
             split_results::<(i64, SchemaBackup)>(read_log_objects(&bucket, &logs, SCHEMAS_OBJECT)?);
         let mut listed_locations = BTreeSet::new();
-        for (log, (time_ms, SchemaBackup { schemas, archives })) in schema_copies {
+        let newest_copy = schema_copies.values().max_by_key(|(time_ms, _)| *time_ms);
+        let shard_count = newest_copy.map(|(_, backup)| backup.shard_count);
+        for (log, (time_ms, SchemaBackup { schemas, archives, .. })) in schema_copies {
             listed_locations.extend(archives.into_iter().map(|archive| (archive.url, archive.region)));
             let (catalog_time_ms, catalog) = catalogs.entry(log).or_default();
             (*catalog_time_ms, catalog.schemas) = (time_ms.max(*catalog_time_ms), schemas);
         }
         let mut catalogs = Vec::from_iter(catalogs);
         catalogs.sort_by_key(|(_, (time_ms, _))| std::cmp::Reverse(*time_ms));
-        let candidates = candidate_regions.iter().map(|region| (url.to_owned(), region.clone()));
-        let mut locations = BTreeSet::from_iter(candidates.chain(other_locations.iter().cloned()));
-        locations.extend(listed_locations);
+        let has_archive = |url: &str, region: &str| open_archive(url, region).is_ok();
+        let locations =
+            select_locations((url, region), listed_locations, candidate_regions, other_locations, has_archive);
         let mut siblings = Siblings::default();
-        for location in locations.iter().filter(|(_, other_region)| other_region != region) {
+        for location in &locations {
             match open_archive(&location.0, &location.1)
                 .and_then(|(archive, bucket)| siblings.add_archive(archive, bucket))
             {
@@ -113,7 +126,11 @@ impl RegionReader {
             siblings,
             undated_periods: read_undated_periods(&bucket, heads.clone(), Some(now_ms))?,
             expired_time,
-            catalogs: catalogs.into_iter().map(|(log, (_, backup))| (log, backup)).collect(),
+            shard_count,
+            catalogs: catalogs
+                .into_iter()
+                .map(|(log, (_, backup))| (log, CatalogBackup { log: Some(log), ..backup }))
+                .collect(),
             owners,
             target_nonces,
             damaged_catalogs: damaged_catalogs.into_values().chain(damaged_schemas.into_values()).collect(),
@@ -139,6 +156,38 @@ impl RegionReader {
                 .iter()
                 .find(|(log, _)| !self.closed_logs.contains(log))
                 .map(|(_, error)| error.to_string())
+                .or_else(|| self.explain_missing_uploads(point))
+        }
+    }
+
+    /// A shard may have created databases after its last upload. The archive also has the logs of lost shards and
+    /// clusters, which rightly end early, so only the number of those that reach `point` tells.
+    fn explain_missing_uploads(&self, point: RestorePoint) -> Option<String> {
+        let open_heads = self.heads.iter().filter(|(log, _)| !self.closed_logs.contains(log));
+        let mut times_ms = Vec::from_iter(open_heads.map(|(_, head)| head.watermark.to_unix_ms() - 1));
+        times_ms.sort_unstable_by_key(|time_ms| std::cmp::Reverse(*time_ms));
+        if let Some(shard_count) = self.shard_count.filter(|count| *count > times_ms.len()) {
+            return Some(format!("only {} of the region's {shard_count} shards have uploaded", times_ms.len()));
+        }
+        let last_time_ms = *times_ms.get(self.shard_count.unwrap_or(1).saturating_sub(1))?;
+        matches!(point, RestorePoint::Time(time_ms) if time_ms > last_time_ms)
+            .then(|| format!("the archive has no commits after {} of at least one shard", format_time(last_time_ms)))
+    }
+
+    /// Returns no page for a copy that has only schemas: a cluster has at least one user.
+    pub fn list_user_pages(&self, catalog: &CatalogBackup) -> Result<Vec<UserPage>> {
+        if !catalog.users.is_empty() {
+            return Ok(vec![UserPage::Loaded(catalog.users.clone())]);
+        }
+        let paths = list_pages(&self.bucket, catalog.log.expect("the catalog is one of this reader"))?;
+        Ok(paths.into_iter().map(|path| UserPage::Stored { path }).collect())
+    }
+
+    /// A running cluster deletes the pages that it has replaced, so this can fail for an intact archive.
+    pub fn read_users(&self, page: UserPage) -> Result<Vec<Arc<User>>> {
+        match page {
+            UserPage::Loaded(users) => Ok(users),
+            UserPage::Stored { path } => read_page(&self.bucket, &path),
         }
     }
 

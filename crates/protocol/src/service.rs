@@ -133,6 +133,11 @@ pub trait LeaderContext: Environment {
         None
     }
 
+    /// Returns the number of the region's data shards that have formed and are not abandoned.
+    fn count_data_shards(&self) -> usize {
+        1
+    }
+
     /// Returns whether placement has responded to this worker since its start, and knows no later term of the shard.
     fn is_confirmed_by_placement(&self) -> bool {
         true

@@ -196,6 +196,11 @@ impl LeaderContext for ServiceContext<'_> {
         Some(*first).filter(|first| *first < self.get_shard())
     }
 
+    fn count_data_shards(&self) -> usize {
+        let shards = self.host.get_map().shards.iter().filter(|(shard, _)| shard.is_data());
+        shards.filter(|(_, entry)| !entry.record.is_abandoned() && !entry.record.is_bootstrapping()).count()
+    }
+
     fn get_catalog_permission(&self) -> CatalogPermission {
         self.host.catalog_permission.clone()
     }

@@ -1,6 +1,7 @@
 //! Keeps a copy of the cluster's schemas and users in the archive, at the region's first data shard that has formed.
 //!
-//! Listing the users can take hours, so a second object has the schemas without them.
+//! Listing the users can take hours, so a second object has the schemas without them. Users that exceed one page of the
+//! catalog are uploaded page by page (`user_pages`).
 
 use super::spool::Spool;
 use super::take_output;
@@ -8,8 +9,9 @@ use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::crypto::{Nonces, compute_mac};
 use crate::error::Result;
 use crate::layout::{CATALOG_OBJECT, SCHEMAS_OBJECT, build_log_path};
-use crate::object_store::PutMode;
-use crate::state::encode_value;
+use crate::object_store::{Bucket, PutMode};
+use crate::state::{Log, encode_value};
+use crate::user_pages::PageWriter;
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Instant, JobId, JobOutput, ShardId};
 use hearthdb_protocol::archive::RegionArchive;
@@ -23,6 +25,12 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const INTERVAL_PER_USER: Duration = Duration::from_millis(1);
 
 type Digest = [u8; 32];
+type JobResult = (PageWriter, Result<Progress>);
+
+enum Progress {
+    PageUploaded { next_user: Option<String> },
+    Finished(Digest),
+}
 
 #[derive(Default)]
 pub(super) struct CatalogCopy {
@@ -30,7 +38,12 @@ pub(super) struct CatalogCopy {
     omits_users: bool,
     call: Option<CallId>,
     job: Option<JobId>,
+    /// It lacks the users that `pages` has.
     backup: CatalogBackup,
+    /// A running job has it.
+    pages: Option<PageWriter>,
+    /// Of the running listing.
+    user_count: u32,
     uploaded_digest: Option<Digest>,
     next_listing_at: Instant,
 }
@@ -44,8 +57,11 @@ impl CatalogCopy {
         let is_due = self.call.is_none() && self.job.is_none() && context.get_time() >= self.next_listing_at;
         // A reader prefers `SCHEMAS_OBJECT`, which the previous release would not update after a rollback.
         let is_enabled = !self.omits_users || is_version_5_active();
-        if is_due && is_enabled && spool.get_log().is_some() && context.find_older_shard().is_none() {
-            self.backup = CatalogBackup::default();
+        if let Some(log) = spool.get_log().filter(|_| is_due && is_enabled && context.find_older_shard().is_none()) {
+            let mut pages =
+                self.take_pages(spool).map_or_else(|| PageWriter::new(log.id, context.get_term()), |(pages, _)| pages);
+            pages.listed_paths.clear();
+            (self.backup, self.pages, self.user_count) = (CatalogBackup::default(), Some(pages), 0);
             self.request_schemas(context, None);
         }
     }
@@ -78,10 +94,16 @@ impl CatalogCopy {
 
     pub fn handle_page(&mut self, context: &mut dyn LeaderContext, spool: &Spool, response: Option<Response>) {
         self.call = None;
-        let delay = spool.get_upload_interval().max(INTERVAL_PER_USER * self.backup.users.len() as u32);
-        self.next_listing_at = context.get_time() + delay;
-        match response {
-            Some(Response::Catalog(CatalogResponse::Completed(Ok(Reply::Schemas(page))))) => {
+        let reply = match response {
+            Some(Response::Catalog(CatalogResponse::Completed(Ok(reply)))) => Some(reply),
+            _ => None,
+        };
+        if let Some(Reply::Users(page)) = &reply {
+            self.user_count += page.items.len() as u32;
+        }
+        self.next_listing_at = context.get_time() + spool.get_upload_interval() + INTERVAL_PER_USER * self.user_count;
+        match reply {
+            Some(Reply::Schemas(page)) => {
                 self.backup.schemas.extend(page.items);
                 match page.next {
                     None if self.omits_users => self.start_query(context, Query::ListArchives),
@@ -89,46 +111,78 @@ impl CatalogCopy {
                     after => self.request_schemas(context, after),
                 }
             }
-            Some(Response::Catalog(CatalogResponse::Completed(Ok(Reply::Archives(archives))))) => {
-                self.start_upload(context, spool, archives)
-            }
-            Some(Response::Catalog(CatalogResponse::Completed(Ok(Reply::Users(page))))) => {
-                self.next_listing_at = self.next_listing_at + INTERVAL_PER_USER * page.items.len() as u32;
+            Some(Reply::Archives(archives)) => self.start_upload(context, spool, archives),
+            Some(Reply::Users(page)) => {
                 self.backup.users.extend(page.items);
                 match page.next {
                     None => self.start_upload(context, spool, Vec::new()),
-                    after => self.request_page(context, Query::ListUsers, after),
+                    // The previous release, to which the cluster can still return, reads only the object `catalog`.
+                    after if !is_version_5_active() => self.request_page(context, Query::ListUsers, after),
+                    after => self.start_page_upload(context, spool, after),
                 }
             }
             _ => {}
         }
     }
 
-    fn start_upload(&mut self, context: &mut dyn LeaderContext, spool: &Spool, archives: Vec<RegionArchive>) {
-        let Some(log) = spool.get_log() else { return };
-        let (backup, uploaded_digest) = (std::mem::take(&mut self.backup), self.uploaded_digest);
-        let (omits_users, mut nonces) = (self.omits_users, Nonces::generate(context));
-        let path = build_log_path(log.id, if omits_users { SCHEMAS_OBJECT } else { CATALOG_OBJECT });
-        let time_ms = context.get_unix_time_ms();
-        self.job = Some(spool.spawn_job(context, log, move |bucket| -> Result<Digest> {
-            let (bucket, digest) = (bucket?, compute_mac(path.as_bytes(), &encode_value(&(&backup, &archives))));
-            if uploaded_digest != Some(digest) {
-                bucket.prepare_manifest(&mut nonces)?;
-                let object = match omits_users {
-                    true => bucket.seal_value(
-                        &mut nonces,
-                        path,
-                        &(time_ms, SchemaBackup { schemas: backup.schemas, archives }),
-                    ),
-                    false => bucket.seal_value(&mut nonces, path, &(time_ms, backup)),
-                };
-                bucket.store.put_objects(vec![object], PutMode::Overwrite)?;
-            }
-            Ok(digest)
+    /// Returns the writer of the running listing, unless its log has been replaced.
+    fn take_pages<'a>(&mut self, spool: &'a Spool) -> Option<(PageWriter, &'a Log)> {
+        self.pages.take().zip(spool.get_log()).filter(|(pages, log)| pages.log == log.id)
+    }
+
+    fn start_page_upload(&mut self, context: &mut dyn LeaderContext, spool: &Spool, next_user: Option<String>) {
+        let users = std::mem::take(&mut self.backup.users);
+        let Some((mut pages, log)) = self.take_pages(spool) else { return };
+        let mut nonces = Nonces::generate(context);
+        self.job = Some(spool.spawn_job(context, log, move |bucket| -> JobResult {
+            let result = bucket.and_then(|bucket| pages.add_page(&bucket, &mut nonces, &users));
+            (pages, result.map(|()| Progress::PageUploaded { next_user }))
         }));
     }
 
-    pub fn handle_job(&mut self, output: JobOutput) {
-        (self.job, self.uploaded_digest) = (None, take_output::<Result<Digest>>(output).ok());
+    fn start_upload(&mut self, context: &mut dyn LeaderContext, spool: &Spool, archives: Vec<RegionArchive>) {
+        let (mut backup, uploaded_digest) = (std::mem::take(&mut self.backup), self.uploaded_digest);
+        let Some((mut pages, log)) = self.take_pages(spool) else { return };
+        let (omits_users, mut nonces) = (self.omits_users, Nonces::generate(context));
+        let path = build_log_path(log.id, if omits_users { SCHEMAS_OBJECT } else { CATALOG_OBJECT });
+        let (time_ms, shard_count) =
+            (context.get_unix_time_ms(), if omits_users { context.count_data_shards() } else { 0 });
+        let upload_objects = move |bucket: Bucket, pages: &mut PageWriter| {
+            if !pages.listed_paths.is_empty() {
+                pages.add_page(&bucket, &mut nonces, &std::mem::take(&mut backup.users))?;
+            }
+            let digest =
+                compute_mac(path.as_bytes(), &encode_value(&(&backup, &archives, shard_count, &pages.listed_paths)));
+            if uploaded_digest != Some(digest) {
+                bucket.prepare_manifest(&mut nonces)?;
+                pages.upload_index(&bucket, &mut nonces)?;
+                let object = match omits_users {
+                    true => {
+                        let backup = SchemaBackup { schemas: backup.schemas, archives, shard_count };
+                        bucket.seal_value(&mut nonces, path, &(time_ms, backup))
+                    }
+                    false => bucket.seal_value(&mut nonces, path, &(time_ms, backup)),
+                };
+                bucket.store.put_objects(vec![object], PutMode::Overwrite)?;
+                if !omits_users && let Err(error) = pages.delete_replaced_pages(&bucket) {
+                    tracing::warn!(%error, "cannot delete replaced pages of users");
+                }
+            }
+            Ok(Progress::Finished(digest))
+        };
+        self.job = Some(spool.spawn_job(context, log, move |bucket| -> JobResult {
+            let result = bucket.and_then(|bucket| upload_objects(bucket, &mut pages));
+            (pages, result)
+        }));
+    }
+
+    pub fn handle_job(&mut self, context: &mut dyn LeaderContext, output: JobOutput) {
+        let (pages, result) = take_output::<JobResult>(output);
+        (self.job, self.pages) = (None, Some(pages));
+        match result {
+            Ok(Progress::PageUploaded { next_user }) => self.request_page(context, Query::ListUsers, next_user),
+            Ok(Progress::Finished(digest)) => self.uploaded_digest = Some(digest),
+            Err(_) => self.uploaded_digest = None,
+        }
     }
 }

@@ -45,9 +45,14 @@ fn parse_archive(region: &str, document: &RawDocument) -> Result<(RegionArchive,
         let message = "archive.takeOver needs cluster version 5: run `hearthdb upgrade finalize`";
         return Err(CommandError::new(ErrorCode::IllegalOperation, message));
     }
-    let retention_seconds = match arguments.get_optional("retentionSeconds")?.unwrap_or(DEFAULT_RETENTION_SECONDS) {
-        0 => return Err(CommandError::new(ErrorCode::BadValue, "archive.retentionSeconds must be positive")),
-        seconds => seconds.into(),
+    let retention_seconds = match arguments.get_optional("retentionSeconds")? {
+        Some(0) => return Err(CommandError::new(ErrorCode::BadValue, "archive.retentionSeconds must be positive")),
+        None if takes_over => {
+            let message = "archive.takeOver needs archive.retentionSeconds (--retention-seconds), because the \
+                           default could expire objects that the archive has kept so far";
+            return Err(CommandError::new(ErrorCode::BadValue, message));
+        }
+        seconds => seconds.unwrap_or(DEFAULT_RETENTION_SECONDS).into(),
     };
     Ok((RegionArchive { region: region.to_owned(), url: parse_url(arguments)?, retention_seconds }, takes_over))
 }

@@ -94,7 +94,7 @@ impl Erasure {
     fn fail_after_erasure(self, refusal: CommandError) -> Self {
         let message = format!(
             "{}. If that cluster no longer uses the archive, first run configureRegion with archive.takeOver \
-             (--take-over); otherwise give each cluster its own URL",
+             (--take-over) and its retention; otherwise give each cluster its own URL",
             refusal.message
         );
         let (respond, error) = (self.respond, CommandError::new(refusal.code, message));
