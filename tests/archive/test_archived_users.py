@@ -41,6 +41,7 @@ def read_peak_rss_mib(process_id: int) -> int:
     return int(status["VmHWM"].split()[0]) >> 10
 
 
+@pytest.mark.slow
 def test_pages_follow_the_users(tmp_path: Path) -> None:
     """The users grow to several pages, change in a later term, and shrink to one page."""
     archive, user_count = ArchiveDirectory(tmp_path), 80
