@@ -73,20 +73,7 @@ def test_empty_lost_nodes_control(small_cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize(
-    "stops_predecessor",
-    [
-        pytest.param(
-            False,
-            id="trigger",
-            marks=[
-                pytest.mark.slow,
-                pytest.mark.known_issue(
-                    "A catalog node's replacement gets no data while the old process runs", is_deterministic=False
-                ),
-            ],
-        ),
-        pytest.param(True, id="control"),
-    ],
+    "stops_predecessor", [pytest.param(False, id="trigger", marks=pytest.mark.slow), pytest.param(True, id="control")]
 )
 def test_catalog_replacement_beside_predecessor(small_cluster: Cluster, stops_predecessor: bool) -> None:
     """A catalog node's replacement at a new address is ready within 15 s, although the first process still runs.

@@ -96,7 +96,10 @@ pub trait Context: Environment {
     /// Makes `node` a valid destination. A worker that has sent a message can get a response without registration.
     fn register_peer(&mut self, node: &NodeDescriptor);
 
-    /// Returns the address that `node` gave for itself in its latest handshake with this node.
+    /// Until the next call, talks to no process under the name of `node` that announces another address.
+    fn set_preferred_peer(&mut self, _node: Option<&NodeDescriptor>) {}
+
+    /// Returns the address that `node` gave for itself on its current connection, or else in its latest handshake.
     fn get_announced_address(&self, _node: NodeId) -> Option<String> {
         None
     }

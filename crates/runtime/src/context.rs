@@ -65,6 +65,10 @@ impl Context for LoopContext {
         Some(WORK_CLOCK)
     }
 
+    fn set_preferred_peer(&mut self, node: Option<&NodeDescriptor>) {
+        self.peers.set_preferred_peer(node);
+    }
+
     fn get_announced_address(&self, node: NodeId) -> Option<String> {
         self.peers.get_announced_address(node)
     }

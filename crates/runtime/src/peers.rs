@@ -10,7 +10,7 @@
 //! A connection to a paused process never fails by itself. It is closed once another process of that node has connected,
 //! or has responded at the node's registered address. A changed address alone closes nothing, because it may be
 //! outdated. A host name or a proxy can lead to another process without a new registration, so an unresponsive
-//! connection starts a probe too.
+//! connection starts a probe too. Two running processes of one node displace each other, unless one is preferred.
 
 mod relay;
 mod write_spacing;
@@ -96,6 +96,8 @@ struct Connection {
     handshake_start_time: Instant,
     /// An address at which the remote process listens.
     confirmed_address: String,
+    /// As `Hello::peer_address`.
+    announced_address: String,
     /// The first write since the latest read or successful probe.
     unacknowledged_write_time: Option<Instant>,
     is_outbound: bool,
@@ -180,6 +182,8 @@ pub struct Peers {
     /// The node and address of each probe in flight, and the `start_id` to which the node was connected when it began.
     /// The probe of a paused process lasts until its timeout, and must not delay that of a new address.
     probed_nodes: FxHashMap<(NodeId, String), u64>,
+    /// The node and the announced address of `Context::set_preferred_peer`.
+    preferred_peer: Option<(NodeId, String)>,
     links: FxHashMap<LinkKey, Link>,
     connections: Slab<Connection>,
     /// Connections to write to at the end of this iteration.
@@ -204,6 +208,7 @@ impl Peers {
             connector,
             socket_addresses: FxHashMap::default(),
             probed_nodes: FxHashMap::default(),
+            preferred_peer: None,
             links: FxHashMap::default(),
             connections: Slab::new(),
             pending_indexes: Vec::new(),
@@ -217,7 +222,11 @@ impl Peers {
     }
 
     pub fn get_announced_address(&self, node: NodeId) -> Option<String> {
-        self.connector.get_announced_address(node)
+        // The latest handshake may be that of a process which was refused, or has been displaced.
+        let latest_address = self.connector.get_announced_address(node)?;
+        let link = self.links.get(&LinkKey { address: Address { node, worker: 0 }, channel: Channel::Interactive });
+        let connection = link.and_then(Link::get_sending_index).map(|index| &self.connections[index]);
+        Some(connection.map_or(latest_address, |connection| connection.announced_address.clone()))
     }
 
     pub fn is_unreachable(&self) -> bool {
@@ -255,6 +264,21 @@ impl Peers {
         }
     }
 
+    pub fn set_preferred_peer(&mut self, node: Option<&NodeDescriptor>) {
+        // An overridden address leads to whichever process the configuration means.
+        let node = node.filter(|node| !self.connector.address_overrides.contains_key(&node.name));
+        self.preferred_peer = node.map(|node| (node.get_id(), node.peer_address.clone()));
+        let Some((node, address)) = self.preferred_peer.clone() else { return };
+        let is_displaced = |other: &Connection| other.link.address.node == node && other.announced_address != address;
+        while let Some((index, _)) = self.connections.iter().find(|(_, other)| is_displaced(other)) {
+            self.remove_connection(index, "another process is replacing the peer");
+        }
+    }
+
+    fn find_preferred_address(&self, node: NodeId) -> Option<&String> {
+        self.preferred_peer.as_ref().filter(|(preferred_node, _)| *preferred_node == node).map(|(_, address)| address)
+    }
+
     pub fn send_message(&mut self, to: Address, message: &Message) {
         self.send_changed_report();
         if message.is_urgent() {
@@ -285,9 +309,11 @@ impl Peers {
             });
         }
         let entries = self.socket_addresses.get(&key.address.node)?;
+        let preferred_address = self.find_preferred_address(key.address.node).cloned();
         let link = self.links.entry(key).or_default();
         if !mem::replace(&mut link.is_connecting, true) {
-            let addresses = entries.iter().map(|entry| entry.address.clone()).collect();
+            let addresses =
+                preferred_address.into_iter().chain(entries.iter().map(|entry| entry.address.clone())).collect();
             self.connector.start_connection(self.local_address.worker, key, addresses, link.failure_count);
         }
         (link.queued_frames.len() <= MAX_QUEUED_BYTES)
@@ -310,6 +336,12 @@ impl Peers {
         handshake_start_time: Instant,
     ) -> Option<usize> {
         let key = LinkKey { address: remote.get_source(), channel: remote.channel };
+        if self.find_preferred_address(key.address.node).is_some_and(|address| *address != remote.peer_address) {
+            if is_outbound {
+                self.handle_connect_failure(key);
+            }
+            return None;
+        }
         if self.connections.iter().any(|(_, other)| {
             other.link.address.node == key.address.node
                 && other.remote.start_id != remote.node.start_id
@@ -340,6 +372,7 @@ impl Peers {
             report: None,
             handshake_start_time,
             confirmed_address: address.clone(),
+            announced_address: remote.peer_address.clone(),
             unacknowledged_write_time: None,
             is_outbound,
             is_front: remote.peer_address.is_empty(),
@@ -375,6 +408,7 @@ impl Peers {
             let Some(entries) = self.socket_addresses.get(&link.address.node) else { continue };
             let entry = entries.iter().find(|entry| entry.region == remote.region).unwrap_or(&entries[0]);
             if connection.needs_address_probe(now, &entry.address)
+                && self.find_preferred_address(link.address.node).is_none()
                 && let Entry::Vacant(probe) = self.probed_nodes.entry((link.address.node, entry.address.clone()))
             {
                 probe.insert(remote.start_id);
@@ -385,7 +419,7 @@ impl Peers {
 
     pub fn handle_address_probe(&mut self, node: NodeId, address: &str, start_id: Option<u64>) {
         let probed_start_id = self.probed_nodes.remove(&(node, address.to_owned()));
-        let Some(start_id) = start_id else { return };
+        let Some(start_id) = start_id.filter(|_| self.find_preferred_address(node).is_none()) else { return };
         // A process that has connected since the probe began may be newer than the one that responded.
         if self
             .connections

@@ -2,9 +2,14 @@
 //!
 //! The topology is the durable source. Stores also announce themselves to the catalog nodes, because the topology lacks
 //! their new addresses, and the catalog nodes may have lost their disks.
+//!
+//! A catalog node that has started empty announces itself until it has recovered. The others then refuse its predecessor,
+//! which would otherwise displace it at each reconnection, and might keep leading.
 
 use crate::host::ReplicaHost;
-use hearthdb_base::{Instant, NodeId};
+use hearthdb_base::cluster_version::is_version_5_active;
+use hearthdb_base::{Instant, NodeId, ShardId};
+use hearthdb_protocol::replication::ReplicaState;
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::Context;
@@ -13,6 +18,8 @@ use std::time::Duration;
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(300);
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);
+/// The predecessor of a catalog node is refused for this long after its replacement's last announcement.
+const REPLACEMENT_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct StoreRegistry {
@@ -20,11 +27,18 @@ pub(crate) struct StoreRegistry {
     next_announcement_time: Instant,
     /// The last version that this catalog node has sent to the others.
     shared_topology_version: u64,
+    /// This catalog node has been empty, and has not recovered since.
+    is_replacement: bool,
+    /// Another such node, and the time of its last announcement. There is only one, so that most voters stay connected.
+    replacement: Option<(NodeDescriptor, Instant)>,
 }
 
 impl StoreRegistry {
     pub fn handle_tick(&mut self, context: &mut dyn Context, host: &ReplicaHost, now: Instant) {
         self.announced_stores.retain(|_, (_, time)| now - *time < ANNOUNCEMENT_LIFETIME);
+        if host.settings.node.role == NodeRole::Catalog {
+            self.advance_replacements(context, host, now);
+        }
         let topology = host.router.get_topology();
         let message = match host.settings.node.role {
             NodeRole::Catalog if self.shared_topology_version != topology.version => {
@@ -50,8 +64,25 @@ impl StoreRegistry {
         host.send_to_catalog_nodes(context, message);
     }
 
-    pub fn record_announcement(&mut self, store: NodeDescriptor, now: Instant) {
-        self.announced_stores.insert(store.get_id(), (store, now));
+    fn advance_replacements(&mut self, context: &mut dyn Context, host: &ReplicaHost, now: Instant) {
+        self.replacement.take_if(|(_, time)| now - *time >= REPLACEMENT_LIFETIME);
+        let is_other = |node: &&NodeDescriptor| node.get_id() != host.address.node;
+        context.set_preferred_peer(self.replacement.as_ref().map(|(node, _)| node).filter(is_other));
+        let is_recovered = || {
+            host.replication.get_status(ShardId::CATALOG).is_some_and(|status| status.state == ReplicaState::Recovered)
+        };
+        self.is_replacement = host.is_empty() || (self.is_replacement && !is_recovered());
+        if self.is_replacement && is_version_5_active() {
+            host.send_to_catalog_nodes(context, StoreMessage::StoreAnnouncement(Box::new(host.settings.node.clone())));
+        }
+    }
+
+    pub fn record_announcement(&mut self, node: NodeDescriptor, now: Instant) {
+        if node.role != NodeRole::Catalog {
+            self.announced_stores.insert(node.get_id(), (node, now));
+        } else if self.replacement.as_ref().is_none_or(|(other, _)| *other == node) {
+            self.replacement = Some((node, now));
+        }
     }
 
     /// Lets stores that have all changed their addresses find each other, because the map needs their quorum first.
