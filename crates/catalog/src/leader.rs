@@ -87,6 +87,7 @@ enum Work {
     MergeLostChanges(RegionId),
     EndLostDrops,
     ExpireLastDrops,
+    PublishArchiveOwner,
     ResumeMove(ShardId, UnusedCopy),
 }
 
@@ -97,6 +98,7 @@ struct Catalog {
     tasks: Tasks,
     decided_moves: decided_moves::DecidedMoves,
     drop_period: last_drops::DropPeriod,
+    has_checked_archive_owner: bool,
     regions: Regions,
     region_removal: RegionRemoval,
     waiters: Waiters,
@@ -145,6 +147,7 @@ impl Catalog {
             }),
             Work::EndLostDrops => self.end_lost_drops(context).map(|()| self.lost_shards.has_pending_work = false),
             Work::ExpireLastDrops => self.expire_last_drops(context),
+            Work::PublishArchiveOwner => self.publish_archive_owner(context),
             Work::DropStaged(name) => self.drop_expired_database(context, name),
             Work::ResumeMove(shard, copy) => self.resume_move(context, *shard, copy),
             Work::MergeLostChanges(region) => self.merge_lost_changes(context, *region),
@@ -366,6 +369,9 @@ impl Catalog {
         });
         self.advance_resolved_queries(context);
         self.expire_staged_databases(context);
+        if !std::mem::replace(&mut self.has_checked_archive_owner, true) {
+            self.run_work(context, Work::PublishArchiveOwner);
+        }
         if now >= self.next_generation_time {
             self.next_generation_time = now + GENERATION_DURATION;
             self.state.drop_table(Table::Outcomes { generation: self.state.metadata.generation - 1 });
