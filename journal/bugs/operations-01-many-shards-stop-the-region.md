@@ -9,9 +9,10 @@ Each new partition also copied its parent's whole table, and placement added all
 
 **Fix.** A page advances only its own recovery, which an index finds. The interval of resends grows with the running recoveries. A copy has only the sessions of the
 partition and its descendants. Placement forms at most 128 shards per store thread at a time.
+A thread handed back ten leaders a second, so 10,000 shards were not healthy 90 s after a restart. It now drains one more shard at a time per 128 replicas.
 
 A first version doubled the interval with each resend. A single slow copy then missed the 2 s for which fronts await it (`await_the_slow_copy_of_a_new_shard`).
 
 **Test.** `test_region_serves_after_adding_shards` and `test_region_serves_after_growth_to_many_shards`.
 
-**Cost.** One message variant from cluster version 5. Before that, the source sends its whole table and the receiver filters it. After a restart, thousands of shards serve long before their leaders are balanced again.
+**Cost.** One message variant from cluster version 5. Before that, the source sends its whole table and the receiver filters it.

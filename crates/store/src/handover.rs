@@ -1,7 +1,7 @@
 //! Planned leader transfers. The successor is warmed first, so that it serves at full speed, and the service is then
 //! drained, so that the transfer aborts no transaction.
 //!
-//! New transactions wait during a drain. A transfer that only restores balance therefore drains briefly, one shard at a
+//! New transactions wait during a drain. A transfer that only restores balance therefore drains briefly, few shards at a
 //! time, and tries again later if a slow transaction stays open. A transfer that cannot wait, because this replica is
 //! about to stop or is unusable, drains for longer and then aborts the remaining transactions with a retryable error.
 
@@ -54,6 +54,8 @@ const BALANCING_ATTEMPTS: [Attempt; 8] = [
 pub(crate) const WARM_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The attempts and the warm-up of a transfer continue after its successor has lagged for less than this.
 const MAX_SUCCESSOR_LAG: Duration = Duration::from_secs(10);
+/// A worker drains one shard at a time for balance, and one more per this many replicas, so that thousands take no longer.
+const REPLICAS_PER_BALANCING_DRAIN: usize = 128;
 const REJECTION_INTERVAL: Duration = Duration::from_millis(500);
 const PERSISTENT_REJECTION: Duration = Duration::from_secs(3);
 const REJECTION_LIFETIME: Duration = Duration::from_millis(1200);
@@ -190,7 +192,7 @@ impl Handover {
             }
             return;
         };
-        let is_idle = self.drains.is_empty();
+        let may_balance = self.drains.len() <= host.replicas.len() / REPLICAS_PER_BALANCING_DRAIN;
         let backoff =
             self.backoffs.entry(shard).or_insert(Backoff { start_time: now, attempt_count: 0, plan_time: now });
         backoff.plan_time = now;
@@ -215,7 +217,7 @@ impl Handover {
         let is_due = now - backoff.start_time >= Duration::from_millis(attempt.delay_ms);
         let is_urgent =
             self.condition == Condition::Stopping || (host.is_corrupt(shard) && coordinator.is_corruption_recent(now));
-        if is_urgent || (is_due && (plan.is_required || is_idle)) {
+        if is_urgent || (is_due && (plan.is_required || may_balance)) {
             *backoff = Backoff { start_time: now, attempt_count: backoff.attempt_count + 1, plan_time: now };
             let deadline = now + Duration::from_millis(attempt.drain_timeout_ms);
             tracing::info!(%shard, timeout_ms = attempt.drain_timeout_ms, "draining for a leader transfer");
