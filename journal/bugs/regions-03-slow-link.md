@@ -13,7 +13,7 @@ feed ahead of a directory. A proof carries 64 KiB of changes, proves nothing if 
 
 Halving the response, as first proposed, would stop at one batch, which can exceed 512 KiB.
 
-**Test.** `test_region_serves_after_a_partition_on_a_slow_link` and `finish_every_pull_at_any_link_speed`.
+**Test.** `test_region_serves_after_a_partition_on_a_slow_link`, `test_region_loads_large_schemas_on_a_very_slow_link` and `finish_every_pull_at_any_link_speed`.
 
 **Cost.** A lost pull is repeated after 2 s instead of 1 s. A connection that acknowledges no segment of 64 KiB within 3 s is closed, so a link needs about
 22 KB/s. A front's lookups in another region keep their timeout of 3 s.
