@@ -33,7 +33,7 @@ READY_TIMEOUT_S = 120
 MOVES_PER_MINUTE = 5000
 MOVE_OPTIONS = f"--moves-per-minute {MOVES_PER_MINUTE} --move-to eu-west"
 FRONT_ISOLATION_DURATION_S = 15
-ROLLING_RESTART_DURATION_S = 48
+ROLLING_RESTART_DURATION_S = 60
 DEAD_STORE_DURATION_S = 20
 # A shard suspends the replica of a store that has exited after 1.5 s.
 SUSPENSION_DELAY_S = 3
@@ -68,6 +68,16 @@ class Benchmark:
 
     def load_databases(self, options: str) -> None:
         subprocess.run(self.build_command(f"load {options}"), stdout=subprocess.DEVNULL, check=True)
+
+    def search_peak_rate(self) -> int:
+        """Short steps tend to find a higher rate than a confirmed search."""
+        command = self.build_command("search --step-seconds 3 --seconds 3 --warmup-seconds 1 --confirmations 1")
+        output = subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
+        peak_rate: int | None = json.loads(output)["peak_rate"]
+        if peak_rate is None:
+            raise SystemExit(f"no rate has a p99 of at most {LATENCY_LIMIT_MS} ms; pass --peak-rate")
+        print(f"peak_rate={peak_rate}", flush=True)
+        return peak_rate
 
     def get_rate(self) -> int:
         return int(self.arguments.peak_rate * LOAD_FRACTION)
@@ -238,8 +248,12 @@ def measure_rolling_restart(benchmark: Benchmark) -> list[Figure]:
     def restart_stores() -> None:
         for store in list_stores(benchmark):
             wait_until(partial(can_stop_node, benchmark, store), f"{store['name']} can stop")
+            start_time = time.monotonic()
             stop_node(benchmark, store["name"], signal.SIGTERM)
+            stop_s = time.monotonic() - start_time
             start_node(benchmark, store)
+            if benchmark.arguments.timeline:
+                print(f"  {store['name']}: stop_s={stop_s:.1f} ready_s={time.monotonic() - start_time - stop_s:.1f}")
 
     report, restart_duration = run_restarts(benchmark, ROLLING_RESTART_DURATION_S, restart_stores)
     worst_p99 = Figure("worst_second_p99_ms", max(list_latencies_by_second(report, "p99_ms")), maximum=50)
@@ -452,7 +466,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     all_names = [name for layout in LAYOUTS for name in layout.scenarios]
     parser.add_argument("--scenarios", nargs="+", choices=all_names, default=all_names)
-    parser.add_argument("--peak-rate", type=int, required=True, help="the result of `hearthdb bench search`")
+    parser.add_argument(
+        "--peak-rate", type=int, help="the result of `hearthdb bench search`; by default a search of 30 s estimates it"
+    )
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--binary", default="target/release/hearthdb")
     parser.add_argument("--server-cpus", default="0-8")
@@ -474,6 +490,7 @@ def main() -> None:
         with run_cluster(arguments, layout.regions, layout.cluster_arguments) as directory:
             benchmark = Benchmark(arguments, directory)
             benchmark.load_databases(getattr(arguments, layout.load_argument_name))
+            arguments.peak_rate = arguments.peak_rate or benchmark.search_peak_rate()
             for name in names * arguments.repeats:
                 figures = layout.scenarios[name](benchmark)
                 missed_count += sum(not figure.is_goal_met() for figure in figures)
