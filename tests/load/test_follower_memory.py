@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from faults.disk_faults import list_stores, wait_until_ready
-from harness import Cluster, assert_promise, require_condition
+from harness import Cluster, require_condition
 from markers import with_trigger
 
 BUDGET_MIB = 256
@@ -23,7 +23,6 @@ def read_peak_rss_mib(process_id: int) -> int:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A follower keeps up to 128 MiB of unapplied entries for each shard")
 @pytest.mark.cluster_settings(arguments=CLUSTER_ARGUMENTS)
 @with_trigger
 def test_unapplied_entries_need_bounded_memory(small_cluster: Cluster, is_triggered: bool) -> None:
@@ -51,4 +50,4 @@ def test_unapplied_entries_need_bounded_memory(small_cluster: Cluster, is_trigge
     store.clear_fault()
     small_cluster.wait_for_replicas("us-east")
     print(f"{peak_mib=}, and {read_peak_rss_mib(store.process.pid)} after the catch-up")
-    assert_promise(peak_mib < 2 * BUDGET_MIB, f"{peak_mib=} with {BUDGET_MIB=}")
+    assert peak_mib < 2 * BUDGET_MIB, f"{peak_mib=} with {BUDGET_MIB=}"

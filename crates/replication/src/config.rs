@@ -22,7 +22,8 @@ pub struct ReplicationConfig {
     /// The applied entries that all groups together keep in memory for lagging replicas, whichever replica leads next.
     /// Each group keeps at least a quarter of `max_in_flight_bytes`.
     pub max_cached_bytes: u64,
-    /// The bytes of unapplied entries per group at which a leader reports overload and a follower rejects appends.
+    /// The bytes of a group's unapplied entries at which its leader reports overload. A follower rejects appends once all
+    /// its groups together have twice as many.
     pub max_backlog_bytes: u64,
     /// The size of the first segment. Each later one is four times larger, up to `max_segment_bytes`.
     pub min_segment_bytes: u64,

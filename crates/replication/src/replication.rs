@@ -143,6 +143,7 @@ impl Replication {
     /// Handles expired timers, starts disk jobs and sends messages. Returns the time by which it must be called again.
     pub fn flush(&mut self, context: &mut dyn Context) -> Instant {
         self.shared.update_time(context.get_time());
+        let is_heartbeat_due = self.shared.now >= self.heartbeat_time;
         if self.shared.now >= self.shared.timer_deadline {
             self.handle_timers();
         }
@@ -153,9 +154,10 @@ impl Replication {
             // A leader that has sent no append gets no reply, and would admit or reject data by an outdated one.
             self.groups.values().for_each(|group| group.report_disk_health(shared));
         }
-        if shared.has_apply_backlog || shared.now < shared.catching_up_until {
-            let backlog_bytes: u64 = self.groups.values().map(Group::get_apply_backlog_bytes).sum();
-            if std::mem::replace(&mut shared.has_apply_backlog, backlog_bytes >= shared.config.max_backlog_bytes) {
+        if is_heartbeat_due || shared.has_apply_backlog() || shared.now < shared.catching_up_until {
+            let had_apply_backlog = shared.has_apply_backlog();
+            shared.apply_backlog_bytes = self.groups.values().map(Group::get_apply_backlog_bytes).sum();
+            if had_apply_backlog {
                 self.groups.values_mut().for_each(|group| group.send_delayed_acknowledgement(shared));
             }
         }

@@ -65,8 +65,9 @@ pub struct SharedGroupState {
     pub group_cache_bytes: u64,
     pub outage_pacer: OutagePacer,
     pub catch_up_pacer: CatchUpPacer,
-    /// The groups together have `max_backlog_bytes` of committed entries to apply, or had them at the last flush.
-    pub has_apply_backlog: bool,
+    /// The committed entries that all groups together have to apply. It is measured at each heartbeat, and at each flush
+    /// during a catch-up or while `has_apply_backlog`.
+    pub apply_backlog_bytes: u64,
     /// The consecutive slow log writes, up to that of `counted_frame`.
     slow_write_count: u32,
     counted_frame: FrameNumber,
@@ -107,7 +108,7 @@ impl SharedGroupState {
             last_stall_time: None,
             outage_pacer: OutagePacer::default(),
             catch_up_pacer: CatchUpPacer::default(),
-            has_apply_backlog: false,
+            apply_backlog_bytes: 0,
             slow_write_count: 0,
             counted_frame: 0,
         }
@@ -150,6 +151,10 @@ impl SharedGroupState {
     pub fn is_log_too_slow_to_lead(&self) -> bool {
         self.get_disk_health().latency == DiskLatency::Stalled
             || (self.slow_write_count >= MAX_SLOW_WRITE_COUNT && self.has_stalled_recently())
+    }
+
+    pub fn has_apply_backlog(&self) -> bool {
+        self.apply_backlog_bytes >= self.config.max_backlog_bytes
     }
 
     pub fn get_disk_health(&self) -> DiskHealth {

@@ -33,7 +33,7 @@ impl Group {
     }
 
     pub(super) fn handle_append(&mut self, shared: &mut SharedGroupState, leader: NodeId, append: Append) {
-        if self.get_apply_backlog_bytes().max(shared.log.get_pending_bytes()) > 2 * shared.config.max_backlog_bytes {
+        if self.is_backlog_full(shared) {
             // The backlog is too large, so the append is dropped. The leader resends it like a lost message.
             return;
         }
@@ -72,9 +72,17 @@ impl Group {
         self.entries.count_bytes(self.applied_index, self.commit_index)
     }
 
+    /// Unwritten and unapplied entries stay in memory. A group with few unapplied ones continues, because the total may be
+    /// that of a damaged replica, which applies nothing until it is rebuilt.
+    fn is_backlog_full(&self, shared: &SharedGroupState) -> bool {
+        let (own_bytes, max_bytes) = (self.get_apply_backlog_bytes(), 2 * shared.config.max_backlog_bytes);
+        own_bytes.max(shared.log.get_pending_bytes()) > max_bytes
+            || (shared.apply_backlog_bytes > max_bytes && own_bytes > shared.group_cache_bytes)
+    }
+
     /// Unapplied entries stay in memory, so a catch-up must not outrun their application.
     fn should_delay_acknowledgement(&self, shared: &SharedGroupState) -> bool {
-        shared.has_apply_backlog && self.get_apply_backlog_bytes() > shared.config.max_append_bytes as u64
+        shared.has_apply_backlog() && self.get_apply_backlog_bytes() > shared.config.max_append_bytes as u64
     }
 
     pub fn send_delayed_acknowledgement(&mut self, shared: &mut SharedGroupState) {

@@ -153,3 +153,23 @@ fn send_no_more_than_the_follower_can_apply() {
     cluster.wait_for_convergence(DATA_SHARD);
     assert_eq!(cluster.counts.snapshot_count, 0);
 }
+
+#[test]
+fn bound_the_unapplied_entries_of_all_groups_together() {
+    let mut cluster = create_lagging_voter(0);
+    let shards = Vec::from_iter((3..11).map(get_shard));
+    shards.iter().for_each(|shard| cluster.create_group(*shard, &[A, B, C]));
+    shards.iter().chain([&DATA_SHARD]).for_each(|shard| _ = cluster.wait_for_convergence(*shard));
+    cluster.get_node(C).process.as_mut().unwrap().is_apply_paused = true;
+    for shard in shards.iter().cycle().take(600) {
+        cluster.advance_time(STEP_MS);
+        let leader = cluster.find_leader(*shard).expect("the shard has a leader");
+        cluster.propose_entry(leader, *shard, ENTRY_BYTES).expect("the leader accepts the entry");
+    }
+    let replication = &cluster.get_process(C).unwrap().replication;
+    let unapplied_bytes: u64 = shards.iter().map(|shard| replication.get_unapplied_bytes(*shard)).sum();
+    assert!((4 << 20..9 << 20).contains(&unapplied_bytes), "unapplied_bytes={unapplied_bytes}");
+    cluster.get_node(C).process.as_mut().unwrap().is_apply_paused = false;
+    shards.iter().for_each(|shard| _ = cluster.wait_for_convergence(*shard));
+    assert_eq!(cluster.counts.snapshot_count, 0);
+}
