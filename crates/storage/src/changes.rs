@@ -148,7 +148,9 @@ pub(crate) struct ChangeSet {
     expected_keyspace_count: usize,
     /// An upper estimate: it does not decrease when rows are replaced.
     pub memory_bytes: usize,
-    /// The part of `memory_bytes` for indexes that do not exist yet.
+    /// The part of `memory_bytes` for indexes, which no checkpoint writes.
+    pub charged_index_bytes: usize,
+    /// The part of that for indexes that do not exist yet.
     reserved_index_bytes: usize,
     /// The most layers below the newest rows of any keyspace.
     pub max_layer_count: usize,
@@ -171,11 +173,18 @@ impl ChangeSet {
         self.memory_bytes + self.accounts.index_bytes.load(Ordering::Relaxed).saturating_sub(self.reserved_index_bytes)
     }
 
+    /// Returns an upper estimate of the disk space that a checkpoint needs for these changes.
+    pub fn get_row_bytes(&self) -> usize {
+        self.memory_bytes - self.charged_index_bytes
+    }
+
     /// Adds the new indexes to `memory_bytes`.
     pub fn collect_index_bytes(&mut self) {
         if self.accounts.index_bytes.load(Ordering::Relaxed) > 0 {
             let index_bytes = self.accounts.index_bytes.swap(0, Ordering::Relaxed);
-            self.memory_bytes += index_bytes.saturating_sub(self.reserved_index_bytes);
+            let unreserved_bytes = index_bytes.saturating_sub(self.reserved_index_bytes);
+            self.memory_bytes += unreserved_bytes;
+            self.charged_index_bytes += unreserved_bytes;
             self.reserved_index_bytes = self.reserved_index_bytes.saturating_sub(index_bytes);
         }
     }
@@ -289,6 +298,7 @@ impl ChangeSet {
                         let index_bytes = key.len() + value.map_or(0, <[u8]>::len) + ROW_OVERHEAD_BYTES;
                         self.reserved_index_bytes += index_bytes;
                         self.memory_bytes += index_bytes;
+                        self.charged_index_bytes += index_bytes;
                     }
                 }
                 Mutation::Ingest { chunk } => {

@@ -141,14 +141,17 @@ pub trait Engine: SegmentStore + Send {
 
     fn get_unwritten_bytes(&self) -> u64;
 
+    /// Returns the part of `get_unwritten_bytes` that needs disk space, which excludes the indexes in memory.
+    fn get_unwritten_row_bytes(&self) -> u64;
+
     /// Returns the share of the memory budget that unwritten changes may use.
     fn get_max_unwritten_bytes(&self) -> u64;
 
-    /// Returns the part of `get_unwritten_bytes` that running checkpoints have already added to the disk.
+    /// Returns the part of `get_unwritten_row_bytes` that running checkpoints have already added to the disk.
     fn get_checkpoint_progress_bytes(&self) -> u64;
 
-    /// Tells the engine the sums of `get_unwritten_bytes` and `get_checkpoint_progress_bytes` over the other engines on
-    /// its disk.
+    /// Tells the engine the sums of `get_unwritten_row_bytes` and `get_checkpoint_progress_bytes` over the other engines
+    /// on its disk.
     fn set_other_unwritten_bytes(&mut self, unwritten_bytes: u64, progress_bytes: u64);
 
     /// Returns the bytes that the shard occupies on disk, plus its unwritten changes.

@@ -52,6 +52,8 @@ pub(crate) struct LsmEngine {
     /// The memory of the changes that no job has been given yet, and of all changes.
     active_bytes: usize,
     unwritten_bytes: usize,
+    /// The same without the memory of indexes.
+    unwritten_row_bytes: usize,
     /// `unwritten_bytes` at the last `divide_memory`.
     divided_unwritten_bytes: usize,
     /// What `divide_memory` has assigned to the block cache, until that has reached it.
@@ -110,6 +112,7 @@ impl LsmEngine {
     fn update_totals(&mut self) {
         self.active_bytes = self.iterate_replicas().map(Replica::get_active_bytes).sum();
         self.unwritten_bytes = self.iterate_replicas().map(Replica::get_unwritten_bytes).sum();
+        self.unwritten_row_bytes = self.iterate_replicas().map(Replica::get_unwritten_row_bytes).sum();
         self.resident_keyspace_count = self.iterate_replicas().map(|replica| replica.resident_keyspaces.len()).sum();
         let has_exhausted_disk = self.iterate_replicas().any(|replica| replica.has_exhausted_disk);
         self.has_exhausted_disk = has_exhausted_disk;
@@ -181,6 +184,7 @@ impl LsmEngine {
         self.follow_memory_usage(1);
         self.active_bytes += added_bytes;
         self.unwritten_bytes += added_bytes;
+        self.unwritten_row_bytes += added_bytes;
         self.should_schedule |= self.needs_memory();
     }
 
@@ -231,13 +235,16 @@ impl Engine for LsmEngine {
         }
         let replica = find_replica(&mut self.replicas, shard);
         let was_checkpoint_due = replica.is_checkpoint_due();
+        let initial_index_bytes = replica.get_active_index_bytes();
         let added_bytes = replica.apply_batch(log_index, batch)?;
+        let added_index_bytes = replica.get_active_index_bytes() - initial_index_bytes;
         self.should_schedule |= replica.is_checkpoint_due() && !was_checkpoint_due;
         // A corrupt replica does not validate the batch.
         if replica.role != Role::Corrupt {
             self.working_sets.apply_batch(shard, batch);
         }
         self.count_applied_bytes(added_bytes);
+        self.unwritten_row_bytes -= added_index_bytes;
         self.health.applied_bytes += batch.len() as u64;
         Ok(())
     }
@@ -304,7 +311,7 @@ impl Engine for LsmEngine {
 
     fn get_spare_disk_bytes(&self) -> i64 {
         let unwritten_bytes =
-            (self.get_unwritten_bytes() + self.other_unwritten_bytes).saturating_sub(self.measured_progress_bytes);
+            (self.get_unwritten_row_bytes() + self.other_unwritten_bytes).saturating_sub(self.measured_progress_bytes);
         let needed_bytes = self.resources.options.settings.min_free_disk_bytes.saturating_add(unwritten_bytes);
         0_i64.saturating_add_unsigned(self.health.available_bytes).saturating_sub_unsigned(needed_bytes)
     }
@@ -331,6 +338,10 @@ impl Engine for LsmEngine {
 
     fn get_unwritten_bytes(&self) -> u64 {
         self.unwritten_bytes as u64
+    }
+
+    fn get_unwritten_row_bytes(&self) -> u64 {
+        self.unwritten_row_bytes as u64
     }
 
     fn get_max_unwritten_bytes(&self) -> u64 {

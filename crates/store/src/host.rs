@@ -305,7 +305,7 @@ impl ReplicaHost {
     /// Exchanges the unwritten bytes with the node's other workers, tells the log whether space is low, and detects
     /// stalled checkpoints.
     pub fn update_disk_health(&mut self, now: Instant) {
-        let own_bytes = self.engine.get_unwritten_bytes();
+        let own_bytes = self.engine.get_unwritten_row_bytes();
         let previous_bytes = std::mem::replace(&mut self.shared_unwritten_bytes, own_bytes);
         let progress_bytes = self.engine.get_checkpoint_progress_bytes();
         let previous_progress_bytes = std::mem::replace(&mut self.shared_progress_bytes, progress_bytes);

@@ -39,6 +39,7 @@ impl LsmEngine {
             writing_generations: BTreeSet::new(),
             active_bytes: 0,
             unwritten_bytes: 0,
+            unwritten_row_bytes: 0,
             divided_unwritten_bytes: 0,
             pending_cache_bytes: None,
             resident_keyspace_count: 0,

@@ -231,9 +231,17 @@ impl Replica {
         self.active.memory_bytes + self.frozen.iter().map(|frozen| frozen.changes.get_total_bytes()).sum::<usize>()
     }
 
-    /// Returns the part of `get_unwritten_bytes` that the running write job has already added to the disk.
+    pub fn get_unwritten_row_bytes(&self) -> usize {
+        self.active.get_row_bytes() + self.frozen.iter().map(|frozen| frozen.changes.get_row_bytes()).sum::<usize>()
+    }
+
+    pub fn get_active_index_bytes(&self) -> usize {
+        self.active.charged_index_bytes
+    }
+
+    /// Returns the part of `get_unwritten_row_bytes` that the running write job has already added to the disk.
     pub fn get_checkpoint_progress_bytes(&self) -> u64 {
-        let job_bytes = self.frozen.front().map_or(0, |frozen| frozen.changes.memory_bytes as u64);
+        let job_bytes = self.frozen.front().map_or(0, |frozen| frozen.changes.get_row_bytes() as u64);
         job_bytes.min(self.directory.checkpoint_progress_bytes.load(Ordering::Relaxed))
     }
 
@@ -241,7 +249,7 @@ impl Replica {
         let change_sets = self.frozen.iter().map(|frozen| &frozen.changes).chain([&self.active]);
         let received_segments = change_sets.flat_map(|changes| &changes.received_segments);
         let received_bytes: u64 = received_segments.map(|(_, usage)| usage.data_bytes).sum();
-        self.stored.get_disk_bytes() + received_bytes + self.get_unwritten_bytes() as u64
+        self.stored.get_disk_bytes() + received_bytes + self.get_unwritten_row_bytes() as u64
     }
 
     pub fn get_live_bytes(&self) -> u64 {

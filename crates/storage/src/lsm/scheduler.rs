@@ -85,7 +85,7 @@ impl LsmEngine {
     pub(super) fn start_next_job(&mut self) -> Option<Job> {
         let spare_disk_bytes = self.get_spare_disk_bytes();
         let job = self.cleanup.start_job(&self.resources, &self.writing_generations, spare_disk_bytes, self.clock.now);
-        let unwritten_bytes = self.get_unwritten_bytes() + self.other_unwritten_bytes;
+        let unwritten_bytes = self.get_unwritten_row_bytes() + self.other_unwritten_bytes;
         job.or_else(|| self.start_segment_job())
             .or_else(|| self.start_write_job())
             .or_else(|| self.health.start_measurement(unwritten_bytes))

@@ -91,6 +91,24 @@ fn reading_many_unwritten_rows_of_one_keyspace_raises_no_pressure() {
 }
 
 #[test]
+fn reserve_no_disk_space_for_the_index_of_unwritten_changes() {
+    let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
+    driver.engine.apply(SHARD, 1, &WriteBatch::default().into_bytes()).unwrap();
+    let initial_bytes = driver.engine.get_spare_disk_bytes();
+    for log_index in 2..322u64 {
+        let mut batch = WriteBatch::default();
+        batch.put(KeyspaceId(1), &log_index.to_be_bytes(), &vec![0; 100 << 10]);
+        driver.engine.apply(SHARD, log_index, &batch.into_bytes()).unwrap();
+    }
+    let snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(1));
+    assert!(snapshot.get(&2u64.to_be_bytes(), ReadMode::Blocking).unwrap().is_some());
+    driver.engine.apply(SHARD, 322, &WriteBatch::default().into_bytes()).unwrap();
+    let reserved_bytes = initial_bytes - driver.engine.get_spare_disk_bytes();
+    assert!((31 << 20..36 << 20).contains(&reserved_bytes), "reserved_bytes={reserved_bytes}");
+    assert!(driver.engine.get_unwritten_bytes() > 62 << 20);
+}
+
+#[test]
 fn non_blocking_scan_fails_instead_of_skipping_many_tombstones() {
     let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
     driver.apply_batch(|batch| batch.put(KeyspaceId(1), b"last key", &[0; 200_000]));
