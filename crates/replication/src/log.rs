@@ -418,6 +418,11 @@ impl SharedLog {
             self.durable_frame,
             self.pending_frame
         );
+        // A write notices only the removal of its own file, so a segment's first one checks the predecessor too.
+        let previous_file = (self.segments.iter().nth_back(1))
+            .filter(|previous| offset == 0 && Some(previous.file.name) > self.pool.last_detached_name)
+            .filter(|_| checked_files.is_empty())
+            .map(|previous| previous.file.clone());
         let directory = self.directory.clone();
         // The background job that prepares the spare can be late, and a frame that finds the disk full cannot be
         // rejected.
@@ -430,6 +435,7 @@ impl SharedLog {
             let result = (checked_files.iter_mut())
                 .try_for_each(|(file, used_bytes)| directory.restore_removed_segment(file, *used_bytes));
             let file = checked_files.last().map_or(&file, |(file, _)| file);
+            let result = result.and_then(|()| previous_file.iter().try_for_each(SegmentFile::check_link));
             let result = result.and_then(|()| directory.append_frame(file, offset, frame, &records, headroom_bytes));
             WriteOutput { result: result.map_err(|error| (error, records)), checked_files }
         };

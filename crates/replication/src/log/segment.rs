@@ -56,11 +56,17 @@ impl SegmentFile {
         if !is_planted(PlantedBug::NoFsync) {
             self.file.sync_data()?;
         }
+        self.check_link()?;
+        Ok(WrittenFrame { frame_bytes, has_headroom })
+    }
+
+    /// Fails if the file has been removed.
+    pub fn check_link(&self) -> io::Result<()> {
         if !self.file.is_linked()? {
             let message = format!("the segment's file has been removed: segment={}", self.name.number);
             return Err(io::Error::new(io::ErrorKind::NotFound, message));
         }
-        Ok(WrittenFrame { frame_bytes, has_headroom })
+        Ok(())
     }
 
     /// Writes and syncs one block of zeros at `offset`, which must be the end of the last frame.

@@ -199,3 +199,19 @@ fn keep_entries_after_a_start_that_could_not_read_the_checkpoint() {
         cluster.restart_node(A);
     }
 }
+
+/// The spare stays, so for some `entry_count` the next frame goes to it, and no write touches a removed file.
+#[test]
+fn keep_entries_after_the_removal_of_a_full_segment() {
+    for entry_count in 1..60 {
+        let mut cluster = create_single_node(3, create_small_config());
+        (0..entry_count).for_each(|_| cluster.commit_entries(SHARD, 1));
+        let files = cluster.get_node(A).disk.files.clone();
+        let (active_path, _) = list_frames(&files).pop().unwrap();
+        files.remove_file(&active_path).unwrap();
+        files.sync_directory(&cluster.config.log_directory).unwrap();
+        cluster.commit_entries(SHARD, 1);
+        cluster.restart_node(A);
+        assert_log_is_complete(&cluster);
+    }
+}
