@@ -5,7 +5,7 @@ use crate::session::*;
 use bson::doc;
 use hearthdb_protocol::data::{DataOperation, SchemaHint};
 use hearthdb_protocol::limits::Limits;
-use hearthdb_protocol::service::WritePressure;
+use hearthdb_protocol::service::{BulkBudget, WritePressure};
 use std::time::Duration;
 
 fn create_long_titles(document_count: i32) -> TestShard {
@@ -16,11 +16,15 @@ fn create_long_titles(document_count: i32) -> TestShard {
 }
 
 /// Sends a schema version that has one index.
-fn count_indexes(shard: &mut TestShard) -> usize {
+fn build_index_listing() -> DataOperation {
     let collections = doc! {"habits": {"indexes": [{"key": {"title": 1}, "name": "by_title"}]}}.to_vec().unwrap();
     let schema = SchemaHint { version: 1, collections: Some(collections.into()), ..SchemaHint::default() };
     let statement = build_statement(&doc! {"listIndexes": "habits"});
-    decode_documents(&shard.run_operation(DataOperation::Read { statement, schema })).len()
+    DataOperation::Read { statement, schema }
+}
+
+fn count_indexes(shard: &mut TestShard) -> usize {
+    decode_documents(&shard.run_operation(build_index_listing())).len()
 }
 
 #[test]
@@ -54,6 +58,33 @@ fn build_the_index_of_a_schema_only_once_the_disk_has_space() {
         shard.context.pressure = WritePressure::None;
         assert_eq!(count_indexes(shard), 2);
     }
+}
+
+#[test]
+fn stop_only_a_large_index_build_at_the_margin_of_the_disk() {
+    let shard = &mut create_long_titles(5000);
+    shard.context.bulk_budget = BulkBudget::NoDiskSpace;
+    assert_eq!(count_indexes(shard), 2);
+
+    let shard = &mut create_long_titles(15_000);
+    shard.context.bulk_budget = BulkBudget::NoDiskSpace;
+    let caller = shard.send_operation(build_index_listing());
+    shard.run_until_idle();
+    shard.advance_time(Duration::from_secs(15));
+    assert_eq!(decode_documents(&shard.get_response(caller).unwrap()).len(), 1);
+    let applied_bytes = shard.context.applied_bytes;
+    for _ in 0..3 {
+        shard.advance_time(Duration::from_secs(61));
+        assert_eq!(count_indexes(shard), 1);
+    }
+    assert!(shard.context.applied_bytes - applied_bytes < 1000);
+    let write = Session::new(2).build_write(&build_insert([doc! {}]), SchemaHint { version: 1, ..Default::default() });
+    assert_eq!(get_error_code(&shard.run_operation(write)), None);
+
+    shard.context.bulk_budget = BulkBudget::Available;
+    shard.advance_time(Duration::from_secs(61));
+    count_indexes(shard);
+    assert_eq!(count_indexes(shard), 2);
 }
 
 #[test]
