@@ -15,4 +15,4 @@ archives, with which a slow one would hide a name's latest home.
 **Test.** The three tests of a hanging archive in `tests/archive/test_outages.py`.
 
 **Cost.** Up to 35 more threads per store, and 32 per directory. During an outage, one probe a second per store. Commands still wait during the
-first 30 s after a store's first request to a hanging server, and without a limit for a hanging directory.
+first 30 s after a store's first request to each hanging archive, and without a limit for a hanging directory.

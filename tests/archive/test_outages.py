@@ -10,6 +10,7 @@ from pymongo.errors import OperationFailure
 
 from archives import BUCKET, list_shard_states, mark_time, restore_copy, run_s3_server, wait_for_archive
 from harness import (
+    REGIONS,
     assert_promise,
     poll_until,
     require_condition,
@@ -113,3 +114,18 @@ def test_commands_stop_waiting_for_the_hanging_archive_of_another_region(tmp_pat
         wait_until(
             lambda: capture_status(admin.command, "eraseDatabase", database.name) == "ok", "the erasure succeeds"
         )
+
+
+@pytest.mark.slow
+def test_restore_outlasts_the_timeouts_at_the_archives_of_other_regions(tmp_path: Path) -> None:
+    """No store of the database's region has sent a request to the paused S3 server, which has two regions' archives."""
+    with run_s3_server() as server, run_cluster(REGIONS, NEAR_REGIONS, server.build_environment()) as cluster:
+        ArchiveDirectory(tmp_path).configure_region(cluster)
+        for region in set(REGIONS) - {HOME}:
+            cluster.client.admin.command("configureRegion", region, archive={"url": f"s3://{BUCKET}"})
+        database = cluster.create_named_database()
+        database.entries.insert_one({"_id": 1})
+        at_time = mark_time()
+        wait_for_archive(database, at_time)
+        with server.pause_server():
+            assert restore_copy(database, at_time).entries.distinct("_id") == [1]

@@ -43,6 +43,18 @@ pub fn call_archiver(
     );
 }
 
+fn select_random_shard(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    region: RegionId,
+    resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<ShardId>) + 'static,
+) {
+    list_data_shards(worker, context, region, |worker, context, shards| {
+        let shard = shards.map(|shards| shards[(context.generate_random() % shards.len() as u64) as usize]);
+        resume(worker, context, shard)
+    });
+}
+
 /// Calls a random data shard of `region`.
 pub fn call_any_shard(
     worker: &mut FrontWorker,
@@ -51,11 +63,34 @@ pub fn call_any_shard(
     request: ArchiveRequest,
     receive: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<ArchiveResponse>) + 'static,
 ) {
-    list_data_shards(worker, context, region, |worker, context, shards| match shards {
-        Ok(shards) => {
-            let shard = shards[(context.generate_random() % shards.len() as u64) as usize];
-            call_archiver(worker, context, shard, request, LONG_TIMEOUT, receive);
+    select_random_shard(worker, context, region, |worker, context, shard| match shard {
+        Ok(shard) => call_archiver(worker, context, shard, request, LONG_TIMEOUT, receive),
+        Err(error) => receive(worker, context, Err(error)),
+    });
+}
+
+/// Like `call_any_shard`, for a `request` that reads `archive_count` archives and can succeed without some of them.
+///
+/// A store's first request to each hanging S3 archive takes `LONG_TIMEOUT`, so the timeout is that per archive. A
+/// preceding `GetStatus` keeps the wait for an unavailable shard at one `LONG_TIMEOUT`.
+pub fn search_archives(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    region: RegionId,
+    request: ArchiveRequest,
+    archive_count: usize,
+    receive: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<ArchiveResponse>) + 'static,
+) {
+    let timeout = LONG_TIMEOUT * archive_count as u32;
+    select_random_shard(worker, context, region, move |worker, context, shard| match shard {
+        Ok(shard) if archive_count > 1 => {
+            let search = move |worker: &mut FrontWorker, context: &mut dyn Context, status: Result<_>| match status {
+                Ok(_) => call_archiver(worker, context, shard, request, timeout, receive),
+                error => receive(worker, context, error),
+            };
+            call_archiver(worker, context, shard, ArchiveRequest::GetStatus, LONG_TIMEOUT, search)
         }
+        Ok(shard) => call_archiver(worker, context, shard, request, timeout, receive),
         Err(error) => receive(worker, context, Err(error)),
     });
 }

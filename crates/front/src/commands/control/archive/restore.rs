@@ -2,7 +2,7 @@
 //! that to its name. Nothing is visible before the switch, and the catalog deletes a copy that is left behind.
 
 use super::calls::{
-    LONG_TIMEOUT, SHORT_TIMEOUT, call_any_shard, call_archiver, find_last_drop, flush_archives, list_archives,
+    LONG_TIMEOUT, SHORT_TIMEOUT, call_archiver, find_last_drop, flush_archives, list_archives, search_archives,
     select_region,
 };
 use super::parse_url;
@@ -193,7 +193,8 @@ impl Restore {
             None if self.owner.is_some() => ArchiveRequest::LocateAndIdentify(self.query.clone(), self.point),
             None => ArchiveRequest::Locate(self.query.clone(), self.point),
         };
-        call_any_shard(worker, context, region, request, move |worker, context, result| match result {
+        let archive_count = self.query.archives.len();
+        search_archives(worker, context, region, request, archive_count, move |worker, context, result| match result {
             Ok(ArchiveResponse::Plan(plan)) => match self.last_drop.as_ref().map(|last_drop| last_drop.database) {
                 Some(database) => self.check_ownership(worker, context, *plan, database),
                 None => self.check_plan(worker, context, *plan),
