@@ -23,7 +23,7 @@ refused with 462 before, and now have none of 370,000.
 **Test.** `tests/load/test_tenant_queues.py`, and `user_queues.rs` in the front's tests. `bound_the_user_changes_of_all_workers` replaces
 `bound_the_user_changes_that_outlive_their_requests`, because one worker no longer reaches the front's limit of 1,792.
 
-**Cost.** Per user and front thread, at most 30,000 bulk items, 128 changes of users and 16 pages are in progress, also for `root`. A fourth
+**Cost.** Per user and front thread, at most 30,000 bulk items ([and awaited moves](awaited-moves-delay-bulk-commands.md)), 128 changes of users and 16 pages are in progress, also for `root`. A fourth
 `moveDatabases` of 10,000 names waits until an earlier one has returned. While the catalog is silent, a waiting command fails only after the earlier ones have.
 
 **Not fixed.** The shares are per user, so a `userAdmin` multiplies its share by creating users. The time for the catalog's replies is not charged, which

@@ -6,6 +6,7 @@
 //! - The requests of one queue take at most a quarter of the worker's time, apart from a burst.
 //! - Each waiter belongs to a connection's request in progress, so `max_connections` bounds their number.
 
+use crate::commands::arguments::Arguments;
 use crate::commands::parser::Command;
 use hearthdb_base::Instant;
 use hearthdb_protocol::catalog::UserId;
@@ -24,6 +25,8 @@ const MAX_CHARGED_DURATION: Duration = Duration::from_millis(100);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A bulk command counts as at least one item for this many bytes, because one user can have 1,000 roles.
 const BULK_ITEM_BYTES: usize = 512;
+/// Covers the batches of the command line.
+const MAX_SMALL_MOVE_AMOUNT: usize = 1024;
 /// The amount of a page with several names, which can have 2 MiB. That of one name is 1.
 pub const FULL_PAGE_AMOUNT: usize = 64;
 
@@ -34,8 +37,12 @@ pub enum QueueKind {
     Other,
     /// Counts changes of existing users. Each can add 70 KB to the control feed, which every revocation awaits.
     UserChange,
-    /// Counts the items of bulk commands.
+    /// Counts the items of the bulk commands that await only the catalog.
     Bulk,
+    /// Counts the items of the `moveDatabases` that await their moves, which can take any time.
+    LargeMove,
+    /// The same for commands of at most `MAX_SMALL_MOVE_AMOUNT` items, so that they do not await the moves of larger ones.
+    SmallMove,
     /// Counts the pages of listings.
     Page,
 }
@@ -48,7 +55,14 @@ impl QueueKind {
             "createDatabases" | "moveDatabases" | "createUsers" => {
                 let items = command.body.get_array(command.name).into_iter().flatten();
                 let item_count = items.take(Self::Bulk.get_capacity()).count();
-                (Self::Bulk, item_count.max(command.body.as_bytes().len() / BULK_ITEM_BYTES))
+                let amount = item_count.max(command.body.as_bytes().len() / BULK_ITEM_BYTES);
+                let awaits_moves = command.name == "moveDatabases"
+                    && !matches!(Arguments(&command.body).get_optional("wait"), Ok(Some(false)));
+                match awaits_moves {
+                    false => (Self::Bulk, amount),
+                    true if amount <= MAX_SMALL_MOVE_AMOUNT => (Self::SmallMove, amount),
+                    true => (Self::LargeMove, amount),
+                }
             }
             _ => (Self::Other, 0),
         }
@@ -58,7 +72,9 @@ impl QueueKind {
         match self {
             Self::Other => usize::MAX,
             Self::UserChange => 128,
-            Self::Bulk => 30_000,
+            // Together they stay below half of a worker's 131,072 calls to the catalog.
+            Self::Bulk | Self::LargeMove => 30_000,
+            Self::SmallMove => 4 * MAX_SMALL_MOVE_AMOUNT,
             Self::Page => 16 * FULL_PAGE_AMOUNT,
         }
     }

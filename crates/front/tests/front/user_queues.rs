@@ -34,6 +34,24 @@ fn bound_the_requests_to_the_catalog_that_outlive_their_commands() {
 }
 
 #[test]
+fn start_other_bulk_commands_beside_awaited_moves() {
+    let large_move = doc! { "moveDatabases": vec!["a"; 10_000], "toRegion": "us-east" };
+    for (command, expected_count) in [
+        (large_move.clone(), 0),
+        (add_fields(large_move.clone(), doc! { "wait": false }), 10_000),
+        (doc! { "moveDatabases": vec!["b"; 100], "toRegion": "us-east" }, 100),
+        (doc! { "createDatabases": ["b"], "region": "us-east" }, 1),
+    ] {
+        let (mut front, _) = start_front();
+        let connections = [(); 4].map(|()| front.connect_user("root"));
+        send_expiring_commands(&mut front, &connections, &large_move);
+        front.catalog.catalog_request_count = 0;
+        send_expiring_commands(&mut front, &connections[..1], &command);
+        assert_eq!(front.catalog.catalog_request_count, expected_count);
+    }
+}
+
+#[test]
 fn start_a_waiting_command_only_with_its_client_and_its_credential() {
     for cause in ["none", "disconnect", "revocation"] {
         let (mut front, _) = start_front();
