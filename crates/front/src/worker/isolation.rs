@@ -7,6 +7,7 @@
 //! - A driver retries a write by its label, and prefers another front for that.
 //! - Other requests need another code. `ShutdownInProgress` also makes the driver close its connections and repeat
 //!   `hello`, whose delay keeps it away. The retry needs a connection after that delay, and those get 133.
+//! - A change stream waits as long as it can, because its resumption ends it if that fails. It then gets that code too.
 //!
 //! Stores that restart reset their connections. After a reset the front holds all requests while the region may be
 //! restarting. Without one it redirects them as soon as no region is reachable, and holds only the retries.
@@ -130,17 +131,17 @@ impl IsolationMonitor {
 
     /// Returns the error to send instead of `failure`. `open_time` is that of the request's connection.
     pub fn redirect_failure(&self, failure: Failure, request: &ClientRequest, open_time: Instant) -> Failure {
-        if self.state != State::Redirecting
-            || failure.error.code != ErrorCode::FailedToSatisfyReadPreference
-            || failure.labels.contains(&RESUMABLE_CHANGE_STREAM_ERROR)
-        {
+        if self.state != State::Redirecting || failure.error.code != ErrorCode::FailedToSatisfyReadPreference {
             return failure;
         }
         let mut redirect = Failure::for_shutdown(request.kind);
+        redirect.error.message = format!("this front reaches no region: {}", failure.error.message);
         if request.kind == RequestKind::RetryableWrite {
             Failure { labels: redirect.labels, ..failure }
+        } else if request.may_continue_stream {
+            // The driver resumes only once, so it must not select this front for that.
+            Failure { labels: &[RESUMABLE_CHANGE_STREAM_ERROR], ..redirect }
         } else if self.should_report_shutdown(request, open_time) {
-            redirect.error.message = format!("this front reaches no region: {}", failure.error.message);
             redirect
         } else {
             failure
