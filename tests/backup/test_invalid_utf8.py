@@ -1,5 +1,6 @@
 """A dump with a string that is not UTF-8."""
 
+import struct
 import subprocess
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import pytest
 from bson.raw_bson import RawBSONDocument
 from pymongo.errors import BulkWriteError, OperationFailure
 
+from faults.tenant_load import Load, Probe, create_user, encode_message, run_load
 from harness import (
     Cluster,
     Database,
@@ -55,3 +57,21 @@ def test_error_of_a_filter_names_the_encoding(database: Database) -> None:
     """Outside of an inserted document, the string fails the command."""
     with pytest.raises(OperationFailure, match="not UTF-8"):
         database.command("find", "entries", filter=build_misencoded_document({"note": "cafX"}))
+
+
+@pytest.mark.slow
+@with_trigger
+def test_batches_of_misencoded_documents_keep_their_size(small_cluster: Cluster, is_triggered: bool) -> None:
+    """100 connections each send 100,000 documents of 8 bytes, whose only field name is not UTF-8, or is valid."""
+    small_cluster.create_named_database()
+    create_user(small_cluster, "writer", ("readWrite", "user_a"))
+    document = bson.encode({"a": None}).replace(b"a", b"\xff" if is_triggered else b"a")
+    sequence = b"documents\0" + document * 100_000
+    message = encode_message("user_a", {"insert": "entries"})[4:] + struct.pack("<Bi", 1, 4 + len(sequence)) + sequence
+    load = Load("writer", struct.pack("<i", 4 + len(message)) + message, 100)
+    run_load(small_cluster.base_port, load, [Probe("writer", "admin", {"ping": 1})], duration_s=10)
+    assert (121 if is_triggered else 0) in load.reply_codes
+    status = Path(f"/proc/{small_cluster.list_nodes('front')[0].pid}/status").read_text()
+    peak_mib = int(status.partition("VmHWM:")[2].split()[0]) >> 10
+    print(f"{peak_mib=}")
+    assert_promise(peak_mib < 1000, f"80 MB of requests have taken the front to {peak_mib=}")

@@ -11,7 +11,9 @@ use crate::{CommandError, Document, ErrorCode, OwnedValue, Value, build_document
 pub const MAX_DOCUMENT_DEPTH: usize = 100;
 /// The limit on the nesting depth of a command, which wraps documents. It bounds all recursion in this crate.
 pub const MAX_COMMAND_DEPTH: usize = 200;
-const MISENCODING_FIELD: &str = "$invalidUtf8";
+const MISENCODING_FIELD: &str = "$utf8";
+/// The text of an `ObjectId` is longer than the smallest misencoded document that has one.
+const MAX_ID_GROWTH_BYTES: usize = 16;
 
 /// Checks that `bytes` is exactly one well-formed document, nested at most `max_depth` levels deep.
 pub fn validate_bson(bytes: &[u8], max_depth: usize) -> Result<(), CommandError> {
@@ -23,19 +25,26 @@ pub fn validate_bson(bytes: &[u8], max_depth: usize) -> Result<(), CommandError>
 
 /// If only the encoding of a string or a name makes `bytes` invalid, returns a valid document whose insertion fails with
 /// a write error instead. Its `_id` is one that every release rejects.
+///
+/// A front charges a request for its received bytes, so the result must not be much larger than `bytes`.
 pub fn replace_misencoded_document(bytes: &[u8], max_depth: usize) -> Option<OwnedValue> {
     validate_elements::<false>(bytes, max_depth).ok()?;
-    let id = Document::new(bytes).get("_id").to_string();
-    let message = format!("the document with _id {id:.200} has a string or a field name that is not UTF-8");
-    let id = build_document! { MISENCODING_FIELD => message.as_str() };
+    let id = Document::new(bytes).get("_id");
+    let id_text = (!id.is_missing()).then(|| id.to_string());
+    let id_text = id_text.as_deref().map(|text| &text[..text.floor_char_boundary(bytes.len() + MAX_ID_GROWTH_BYTES)]);
+    let id = build_document! { MISENCODING_FIELD => id_text.map_or(Value::Null, Value::from) };
     Some(build_document! { "_id" => id.as_value() })
 }
 
 /// Fails if `id` is that of a result of `replace_misencoded_document`.
 pub fn reject_misencoded_document(id: Value<'_>) -> Result<(), CommandError> {
-    match id.as_document().and_then(|fields| fields.get(MISENCODING_FIELD).as_str()) {
+    match id.as_document().and_then(|fields| Some(fields.get(MISENCODING_FIELD)).filter(|value| !value.is_missing())) {
         // `mongorestore` and `mongoimport` continue only after this code and that of a duplicate key.
-        Some(message) => Err(CommandError::new(ErrorCode::DocumentValidationFailure, message)),
+        Some(id_text) => {
+            let id = id_text.as_str().unwrap_or("missing");
+            let message = format!("the document with _id {id:.200} has a string or a field name that is not UTF-8");
+            Err(CommandError::new(ErrorCode::DocumentValidationFailure, message))
+        }
         None => Ok(()),
     }
 }
