@@ -106,6 +106,17 @@ def test_changes_of_a_large_user_do_not_delay_revocations(cluster: Cluster, is_t
 
 
 @with_trigger
+def test_slow_feeds_do_not_starve_a_large_write(cluster: Cluster, is_triggered: bool) -> None:
+    """150 connections open feeds whose filters have 500 regular expressions, or one."""
+    conditions = [
+        {"fullDocument.a": {"$regex": f"(a|b{index}){{2000}}"}} for index in range(500 if is_triggered else 1)
+    ]
+    pipeline = [{"$changeStream": {"allChangesForCluster": True}}, {"$match": {"$or": conditions}}]
+    message = encode_message("admin", {"aggregate": 1, "pipeline": pipeline, "cursor": {}})
+    check_other_users(cluster, Load("reader", message, 150))
+
+
+@with_trigger
 @pytest.mark.known_issue("A front reads its connections in turn, whatever their users", is_deterministic=False)
 def test_refused_statements_do_not_delay_a_large_write(cluster: Cluster, is_triggered: bool) -> None:
     """3,000 connections, or 30, repeat a `find` of 47 KB on a database that their user may not read."""

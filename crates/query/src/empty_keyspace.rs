@@ -4,11 +4,13 @@ use crate::{Interrupt, KeyValueAccess};
 use bytes::Bytes;
 
 /// Interrupts a statement that writes, or that exceeds `remaining_work_ns`.
-pub struct EmptyKeyspace {
+pub struct EmptyKeyspace<'a> {
     pub remaining_work_ns: u64,
+    /// Receives each estimate of work, so that a job can yield its CPU.
+    pub report_work_ns: &'a dyn Fn(u64) -> Result<(), Interrupt>,
 }
 
-impl KeyValueAccess for EmptyKeyspace {
+impl KeyValueAccess for EmptyKeyspace<'_> {
     fn get(&mut self, _key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
         Ok(None)
     }
@@ -31,6 +33,6 @@ impl KeyValueAccess for EmptyKeyspace {
 
     fn charge_work_ns(&mut self, duration_ns: u64) -> Result<(), Interrupt> {
         self.remaining_work_ns = self.remaining_work_ns.checked_sub(duration_ns).ok_or(Interrupt)?;
-        Ok(())
+        (self.report_work_ns)(duration_ns)
     }
 }

@@ -26,7 +26,7 @@ pub fn run_on_empty_database(
 ) -> Result<StatementOutput, CommandError> {
     let limits = QueryLimits { max_memory_bytes: MAX_MEMORY_BYTES, ..context.limits };
     let context = StatementContext { limits, ..context };
-    let mut keyspace = EmptyKeyspace { remaining_work_ns: MAX_WORK_NS };
+    let mut keyspace = EmptyKeyspace { remaining_work_ns: MAX_WORK_NS, report_work_ns: &|_| Ok(()) };
     let output = catch_panic(|| run(&mut keyspace, &mut QueryCache::default(), &context))
         .map_err(|panic| CommandError::new(ErrorCode::InternalError, panic.to_string()))?;
     output.ok().filter(|output| output.cursor.is_none()).ok_or_else(|| {

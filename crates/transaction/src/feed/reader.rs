@@ -3,17 +3,20 @@
 use super::events::iterate_events;
 use super::stored::{Record, RecordKind, decode_key_time};
 use super::withheld_events::WithheldEvents;
+use crate::work_meter::WorkMeter;
 use bytes::Bytes;
-use hearthdb_base::{CommitTime, DatabaseId, RegionId, ShardId};
+use hearthdb_base::{CommitTime, DatabaseId, RegionId, ShardId, WorkClock};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{Role, find_role};
 use hearthdb_protocol::feed::{FeedBatch, FeedItem, FeedItemKind, FeedPosition, FeedRead, FeedResponse};
 use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::worker::catch_panic;
-use hearthdb_query::{EmptyKeyspace, FeedFormatter, FeedNotice, FeedOrigin, StatementContext, format_feed};
+use hearthdb_query::{EmptyKeyspace, FeedFormatter, FeedNotice, FeedOrigin, Interrupt, StatementContext, format_feed};
 use hearthdb_storage::{ReadError, ReadMode, SCAN_BATCH_BYTES, ScanRange, Snapshot};
 use rustc_hash::FxHashMap;
+use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// A batch ends after this many bytes of rows, even if its filters have removed all of them.
 const MAX_EXAMINED_BYTES: usize = 2 << 20;
@@ -23,6 +26,10 @@ const RECORD_OVERHEAD_BYTES: usize = 64;
 const SCANNED_RECORD_COUNT: usize = 64;
 /// Bounds the estimated work of the pipeline on the events of one batch.
 const MAX_WORK_NS: u64 = 2_000_000_000;
+/// A job keeps its CPU for this much estimated work, which covers a batch of an ordinary pipeline.
+const UNMETERED_WORK_NS: u64 = 30_000_000;
+/// Ends a batch only if the estimates are far too low.
+const MAX_CPU_TIME: Duration = Duration::from_secs(60);
 /// The offsets up to this one belong to a record's barrier, and the next one to its notice.
 const BARRIER_OFFSET: u32 = 1;
 
@@ -41,16 +48,18 @@ pub(super) struct ReadPlan {
     pub region_names: Vec<String>,
     pub now: ShardTime,
     pub random_seed: u64,
+    pub work_clock: Option<WorkClock>,
 }
 
 enum ReadFailure {
-    Storage,
+    /// The storage has failed, or the job is starved.
+    Temporary,
     Command(CommandError),
 }
 
 impl From<ReadError> for ReadFailure {
     fn from(_: ReadError) -> Self {
-        Self::Storage
+        Self::Temporary
     }
 }
 
@@ -80,11 +89,23 @@ pub(super) fn read_batch(plan: &ReadPlan) -> FeedResponse {
         return FeedResponse::Unavailable;
     };
     let mut reader = BatchReader { plan, withheld_databases, batch: plan.batch.clone(), documents, examined_bytes: 0 };
+    // Statements yield their CPU and enter the idle scheduling class, so a long job that does neither starves them.
+    let meter = WorkMeter::for_job_thread(plan.work_clock, MAX_CPU_TIME, &Arc::default());
     let result = catch_panic(|| {
-        let access = &mut EmptyKeyspace { remaining_work_ns: MAX_WORK_NS };
+        let work_ns = Cell::new(0);
+        let report_work_ns = &|duration_ns| {
+            work_ns.update(|work_ns| work_ns + duration_ns);
+            if work_ns.get() > UNMETERED_WORK_NS {
+                meter.charge_work_ns(duration_ns).map_err(|_| Interrupt)
+            } else {
+                Ok(())
+            }
+        };
+        let access = &mut EmptyKeyspace { remaining_work_ns: MAX_WORK_NS, report_work_ns };
         format_feed(access, &context, &plan.read.command, |formatter| Ok(reader.read_records(formatter)))
     });
     let failure = match result {
+        _ if meter.is_starved() => Some(ReadFailure::Temporary),
         Ok(Ok(Ok(result))) => result.err(),
         Ok(Ok(Err(error))) => Some(error.into()),
         Ok(Err(_interrupt)) => Some(
@@ -95,7 +116,7 @@ pub(super) fn read_batch(plan: &ReadPlan) -> FeedResponse {
     // The consumer first gets the events before the failed one.
     match failure.filter(|_| reader.batch.end == plan.batch.end) {
         None => FeedResponse::Batch(Box::new(FeedBatch { documents: reader.documents.into(), ..reader.batch })),
-        Some(ReadFailure::Storage) => FeedResponse::Unavailable,
+        Some(ReadFailure::Temporary) => FeedResponse::Unavailable,
         Some(ReadFailure::Command(error)) => build_failure(error),
     }
 }

@@ -142,6 +142,7 @@ fn plan_read(
         region_names: context.get_topology().list_names_by_id(),
         now,
         random_seed: context.generate_random(),
+        work_clock: context.get_work_clock(),
     })
 }
 
