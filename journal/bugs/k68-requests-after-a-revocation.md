@@ -20,3 +20,7 @@ retry of an applied write, so the code would have to be 6. Requests that never r
 **Remains: a forwarded write can apply after the 10 s.** No deadline at the leader closes this. A leader that has passed the check can pause
 before it appends the entry, or lose its majority after that. The entry then commits at any later time, and no replica can tell it from one that
 was acknowledged. Only a revocation that waits for every shard would exclude it, and then one region that is down would block all revocations.
+
+A review found that this rules out only a bound on the time of the commit. A deadline at the leader would still order the write before every
+read that starts after it, because a leader that pauses or loses its majority serves no read in between, and a successor's first entry decides
+the write. No client could then tell it from a write within the 10 s. That needs a new field in `Write` and `Commit`, and is not built.

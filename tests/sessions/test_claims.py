@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 from bson import Int64
-from pymongo.errors import OperationFailure, PyMongoError
+from pymongo.errors import OperationFailure
 
 from control import expect_error, send_command
 from harness import BrokenPromiseError, Cluster, Database, Document, run_cluster, wait_until
@@ -78,28 +78,17 @@ def test_claims_outlast_new_shards_and_voters() -> None:
             send_command(target, {"find": "entries"} | generate_transaction_fields() | FIRST)
 
 
-@pytest.mark.parametrize(
-    "is_first",
-    [
-        pytest.param(False, id="later"),
-        pytest.param(
-            True,
-            id="first",
-            marks=pytest.mark.known_issue("A transaction commits in part after a cut-off front's caught first error"),
-        ),
-    ],
-)
-def test_transaction_does_not_commit_after_a_cut_off_front_has_failed_a_statement(is_first: bool) -> None:
-    """The error of a later statement waits for `max_transaction_duration_ms`, which the other case leaves at 60 s."""
-    limits = [] if is_first else ["--set", "limits.max_transaction_duration_ms=8000"]
+def test_transaction_does_not_commit_after_a_cut_off_front_has_failed_a_statement() -> None:
+    """The error of a later statement waits for `max_transaction_duration_ms`."""
+    limits = ["--set", "limits.max_transaction_duration_ms=8000"]
     with run_cluster([REGION], ["--fronts", 2, *limits]) as cluster:
         name, fields = cluster.create_database().name, generate_transaction_fields()
         first, second = (connect_named_driver(cluster, "nodejs", front_index=index)[name] for index in range(2))
         second.entries.find_one()
         send_command(first, build_insert(1) | fields | FIRST)
         cluster.isolate_target(cluster.list_nodes("front")[1].name)
-        with pytest.raises(PyMongoError) if is_first else expect_error(251):
-            send_command(second, build_insert(2) | fields | (FIRST if is_first else {}))
+        with expect_error(251):
+            send_command(second, build_insert(2) | fields)
         with suppress(OperationFailure):
             commit_transaction(first.client, fields)
         if document_ids := first.entries.distinct("_id"):

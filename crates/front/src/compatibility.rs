@@ -1,5 +1,6 @@
 //! Behaviour that depends on the driver or library that a connection's handshake names.
 
+pub mod abort_notice;
 pub mod driver;
 pub mod ended_marks;
 pub mod omitted_saves;

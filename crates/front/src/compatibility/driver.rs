@@ -128,6 +128,9 @@ pub struct DriverProperties {
     /// Any end of a `hello` stream is an error for Node.js, which then pauses its pool for up to 10 s and fails the open
     /// transactions without a retry. If the error has an outdated `topologyVersion`, it keeps the pool and polls.
     pub needs_stale_stream_error: bool,
+    /// The driver sends a reply's `$clusterTime` only with that session object and with the connection's next request. Other
+    /// drivers would send an `AbortNotice` with all requests of the client, in place of the catalog's position.
+    pub delivers_abort_notice: bool,
     /// The driver takes `PrimarySteppedDown` for a connection failure, after which it does not pool the session's `lsid`.
     /// Other drivers need a closed connection, which pauses their pool.
     pub discards_session_after_error: bool,
@@ -153,6 +156,7 @@ impl DriverProperties {
             may_hide_mongoose: name == "nodejs",
             shares_read_concern: is_nodejs,
             needs_stale_stream_error: is_nodejs,
+            delivers_abort_notice: is_nodejs,
             discards_session_after_error: name.split('|').next() == Some("PyMongo"),
             can_resend_first_statement: has_min_version(name, version, &MIN_RESTARTING_VERSIONS) == Some(true),
             needs_early_conflicts: mapper.is_some() || has_library("Motor"),

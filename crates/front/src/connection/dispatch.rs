@@ -11,6 +11,7 @@ use crate::commands::control::{ControlHandler, find_control_command_name, find_c
 use crate::commands::fail_point::InjectedFault;
 use crate::commands::operation_listing::find_current_op_stage;
 use crate::commands::parser::{Command, DetachedCommand, TransactionRole, find_transaction_role, is_hello};
+use crate::compatibility::abort_notice::is_abort_notice;
 use crate::compatibility::rerun_guard::{Action, SessionRequest};
 use crate::data::concerns::{check_read_concern, check_write_concern};
 use crate::data::recovery_token::RecoveryToken;
@@ -374,6 +375,11 @@ impl FrontWorker {
             request.commit_number = command.role.get_transaction();
         }
         let user = self.get_authenticated_user(request, command.name)?;
+        if let (Some(number), Some(cluster_time)) = (request.commit_number, command.generic.cluster_time)
+            && is_abort_notice(cluster_time, number)
+        {
+            self.sessions.abort_transaction(user.id, number);
+        }
         request.may_continue_stream = request.kind == RequestKind::Read
             && command.name == "getMore"
             && command.body.get_i64("getMore").is_ok_and(|id| !self.shared.cursors.has_query_cursor(user.id, id));

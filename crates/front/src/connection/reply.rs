@@ -4,6 +4,7 @@ use super::reply_memory::UnsentReply;
 use super::wire::{ReplyFormat, ReplyHeader, get_elements};
 use super::{Connection, Login};
 use crate::commands::parser::{SessionNumber, TransactionRole, append_element_header};
+use crate::compatibility::abort_notice::AbortNotice;
 use crate::compatibility::driver::DriverProperties;
 use crate::compatibility::session_mark::{MIN_TIME, convert_to_bits};
 use crate::failure::{Failure, RequestKind};
@@ -58,6 +59,8 @@ pub struct ReplyEncoder {
     catalog_position: u64,
     /// Tells `catalog_position` from a position of another cluster.
     history_nonce: u64,
+    /// Replaces the `$clusterTime` of one error.
+    abort_notice: Option<AbortNotice>,
 }
 
 impl ReplyEncoder {
@@ -69,6 +72,7 @@ impl ReplyEncoder {
             client_time_s: 0,
             catalog_position: 0,
             history_nonce: 0,
+            abort_notice: None,
         };
         encoder.set_cluster_time(MIN_TIME.time);
         encoder
@@ -76,6 +80,11 @@ impl ReplyEncoder {
 
     pub fn set_cluster_time(&mut self, unix_time_s: u32) {
         self.unix_time_s = unix_time_s;
+        self.encode_time_fields();
+    }
+
+    pub fn set_abort_notice(&mut self, notice: Option<AbortNotice>) {
+        self.abort_notice = notice;
         self.encode_time_fields();
     }
 
@@ -94,6 +103,7 @@ impl ReplyEncoder {
         let time = Timestamp { time: self.unix_time_s.max(self.client_time_s), increment };
         let mut hash = [0; 20];
         hash[..16].copy_from_slice([self.history_nonce, self.catalog_position].map(u64::to_le_bytes).as_flattened());
+        let (time, hash) = self.abort_notice.map_or((time, hash), |notice| (notice.time, notice.hash));
         let signature = rawdoc! { "hash": build_binary(hash), "keyId": 0_i64 };
         self.time_fields = rawdoc! { "$clusterTime": { "clusterTime": time, "signature": signature } };
     }

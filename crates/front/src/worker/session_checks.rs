@@ -3,6 +3,7 @@
 use super::FrontWorker;
 use super::continuation::Continuation;
 use crate::commands::parser::{SessionNumber, TransactionRole};
+use crate::compatibility::abort_notice::AbortNotice;
 use crate::compatibility::rerun_guard::adjust_split_failure;
 use crate::connection::reply::ClientRequest;
 use crate::data::operation::{Operation, Stage};
@@ -105,6 +106,7 @@ impl FrontWorker {
             state,
             move |coordinator, environment, state| coordinator.check_failure(environment, state, &checked_user, number),
             move |worker, context, result| {
+                let is_unregistered = matches!(result, Err(SessionFailure::Unavailable));
                 let failure = match result {
                     Err(SessionFailure::Unavailable)
                         if worker.should_hold_failure(&request, user.id, number, &failure) =>
@@ -131,7 +133,12 @@ impl FrontWorker {
                 {
                     worker.sessions.update_attempt(user.id, number, |attempt| attempt.has_reached_split_limit = true);
                 }
+                if !is_unregistered || !request.driver.delivers_abort_notice {
+                    return worker.send_error_reply(context, &request, failure);
+                }
+                worker.reply_encoder.set_abort_notice(Some(AbortNotice::new(number, context.get_unix_time_ms())));
                 worker.send_error_reply(context, &request, failure);
+                worker.reply_encoder.set_abort_notice(None);
             },
         );
     }
