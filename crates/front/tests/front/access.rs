@@ -105,10 +105,12 @@ fn let_drivers_resume_a_stream_whose_get_more_finds_no_proof() {
     front.advance_time(9000);
     // A load balancer can send the `getMore` of a stream to a front that does not have its cursor.
     let stream_get_more = doc! { "getMore": 1_i64, "collection": "$cmd.aggregate", "$db": "admin" };
-    for (command, expected_labels) in [(stream_get_more, &["ResumableChangeStreamError"][..]), (query_get_more, &[])] {
+    for (command, expected_code, expected_labels) in
+        [(stream_get_more, 91, &["ResumableChangeStreamError"][..]), (query_get_more, 133, &[])]
+    {
         front.send_command(alice, command);
         front.advance_time(500);
-        assert_failure(&front.poll_reply(alice).unwrap(), 133, expected_labels);
+        assert_failure(&front.poll_reply(alice).unwrap(), expected_code, expected_labels);
     }
 }
 
