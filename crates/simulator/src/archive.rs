@@ -3,10 +3,13 @@
 //! Each restore joins the history as a read-only transaction, so it must be a snapshot in the serial order. The events of
 //! a change stream have the exact times of the commits, and so determine which snapshot it must be.
 
+mod gaps;
+mod overrides;
+
 use crate::control::create_root_driver;
 use crate::driver::{Driver, Failure};
 use crate::executor::Simulation;
-use crate::history::{Attempt, Exposure, Key, Lists, Operation, Outcome, Predicate};
+use crate::history::{Attempt, Key, Lists, Operation, Outcome, Predicate};
 use crate::layout::REGION_NAMES;
 use crate::network::{MILLISECOND, SECOND};
 use crate::node::compute_unix_time_ms;
@@ -18,7 +21,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use gaps::ArchiveHistory;
+
 const FINAL_RESTORE_COUNT: usize = 6;
+/// Of the times that were restored during the faults, this many are restored again.
+const REPEATED_RESTORE_COUNT: usize = 2;
 /// The codes for a time that the archive does not have.
 const REJECTION_CODES: [i32; 2] = [26, 246];
 /// The error of a corrupt or missing object, which no fault of the simulator can explain.
@@ -31,12 +38,23 @@ const ARCHIVE_URL: &str = "s3://bucket";
 
 pub struct RestoreRecord {
     time_ms: i64,
+    start_time: u64,
     /// When the copy had been read.
     end_time: u64,
     lists: Lists,
     /// Every shard had uploaded everything. Otherwise the source of a move may have responded for the first moments of
     /// its target, whose clock can be behind.
     is_final: bool,
+}
+
+/// Returns the time of the simulation at which a correct clock reads `time_ms`.
+fn convert_to_time(time_ms: i64) -> u64 {
+    (time_ms - compute_unix_time_ms(0)).max(0) as u64 * MILLISECOND
+}
+
+/// Returns by how much a commit time can differ from a correct clock, within the fault model.
+fn compute_margin_ms(simulation: &Simulation) -> i64 {
+    TIME_MARGIN_MS + if simulation.history.borrow().count_wrong_clocks() > 0 { MAX_LEADER_LEAD_MS } else { 0 }
 }
 
 /// Must precede the start of the stores.
@@ -59,11 +77,16 @@ pub fn start_archive_clients(
     end_time: u64,
 ) {
     let retention_seconds = simulation.choose_value(&[8, 1_000_000, 1_000_000]);
+    simulation.history.borrow_mut().archive.retention = retention_seconds as u64 * SECOND;
+    simulation.spawn_monitor(gaps::record_key_times(simulation.clone()));
     for region in REGION_NAMES {
         let mut driver = create_root_driver(simulation);
         let command =
             doc! {"configureRegion": region, "archive": {"url": ARCHIVE_URL, "retentionSeconds": retention_seconds}};
-        simulation.spawn_task(async move { drop(driver.run_until("admin", &command, |_| true).await) });
+        simulation.spawn_task(async move {
+            driver.run_until("admin", &command, |_| true).await;
+            driver.simulation.history.borrow_mut().archive.configured_time = driver.simulation.get_time();
+        });
     }
     if simulation.draw_bool(0.6) {
         simulation.spawn_task(inject_outages(simulation.clone(), object_store, end_time));
@@ -85,9 +108,11 @@ async fn inject_outages(simulation: Rc<Simulation>, object_store: MemoryObjectSt
     while simulation.get_time() < end_time {
         simulation.sleep_up_to(6 * SECOND).await;
         object_store.set_outage(Some(simulation.draw_number(0..30)));
+        simulation.history.borrow_mut().archive.has_outage = true;
         simulation.count_event("ArchiveOutage");
         simulation.sleep_up_to(simulation.choose_value(&[200 * MILLISECOND, 4 * SECOND])).await;
         object_store.set_outage(None);
+        simulation.history.borrow_mut().archive.has_outage = false;
     }
 }
 
@@ -102,8 +127,9 @@ async fn read_restored_lists(driver: &mut Driver, name: &str, time_ms: i64, is_f
         }
         let is_rejected = failure.get_code().is_some_and(|code| REJECTION_CODES.contains(&code));
         simulation.count_event(if is_rejected { "ArchiveRefused" } else { "ArchiveRestoreFailed" });
-        if is_rejected && is_final {
-            check_refusal(driver, name, time_ms, &format!("{failure:?}")).await;
+        if is_final {
+            assert!(is_rejected, "{command} fails after the faults with {failure:?}");
+            check_refusal(&simulation, name, time_ms, &format!("{failure:?}"));
         }
         return None;
     }
@@ -136,44 +162,32 @@ async fn read_restored_lists(driver: &mut Driver, name: &str, time_ms: i64, is_f
 }
 
 async fn record_restore(driver: &mut Driver, name: &str, time_ms: i64, is_final: bool) {
-    if let Some(lists) = read_restored_lists(driver, name, time_ms, is_final).await {
-        let (end_time, mut history) = (driver.simulation.get_time(), driver.simulation.history.borrow_mut());
-        history.databases.get_mut(name).unwrap().restores.push(RestoreRecord { time_ms, end_time, lists, is_final });
+    let start_time = driver.simulation.get_time();
+    let lists = read_restored_lists(driver, name, time_ms, is_final).await;
+    let (end_time, mut history) = (driver.simulation.get_time(), driver.simulation.history.borrow_mut());
+    let database = history.databases.get_mut(name).unwrap();
+    match lists {
+        Some(lists) => database.restores.push(RestoreRecord { time_ms, start_time, end_time, lists, is_final }),
+        None => database.unrestored_times_ms.push(time_ms),
     }
 }
 
-/// Returns whether any log has been replaced, which the archive records with a marker.
-fn has_recorded_gap(simulation: &Simulation) -> bool {
-    let factory = simulation.get_world().layout.archive.as_ref().expect("the run has an archive").factory.clone();
-    REGION_NAMES.iter().any(|region| {
-        let paths = factory.open_store(ARCHIVE_URL, region).and_then(|store| store.list_objects("logs"));
-        paths.expect("the outages have ended").iter().any(|path| path.ends_with("/closed"))
-    })
-}
-
-/// Panics if `error`, the refusal of a restore to `time_ms`, lies within the reported window but in no gap. A database that
-/// has moved can have one without a record, after a failover before its first base image.
-async fn check_refusal(driver: &mut Driver, name: &str, time_ms: i64, error: &str) {
-    let description = driver.run_until("admin", &doc! {"describeDatabase": name}, |_| true).await;
-    let get_time_ms = |field| description.get_datetime(field).ok().map(|time| time.timestamp_millis());
-    let window = get_time_ms("earliestRestoreTime").zip(get_time_ms("latestRestoreTime"));
-    let margin_ms = TIME_MARGIN_MS + MAX_LEADER_LEAD_MS;
-    let is_in_window = window.is_some_and(|(first_ms, last_ms)| (first_ms + margin_ms..last_ms).contains(&time_ms));
-    let has_moved = description.get_i64("epoch").unwrap() > 1;
-    assert!(
-        !is_in_window || has_recorded_gap(&driver.simulation) || has_moved,
-        "the restore of {name} to {time_ms} is refused outside a gap: {error}; {description}"
-    );
+/// Panics unless `error`, the refusal of a restore to `time_ms` after the faults, has a documented cause.
+fn check_refusal(simulation: &Simulation, name: &str, time_ms: i64, error: &str) {
+    let was_restored =
+        simulation.history.borrow().databases[name].restores.iter().any(|other| other.time_ms == time_ms);
+    let (time, margin) = (convert_to_time(time_ms), compute_margin_ms(simulation) as u64 * MILLISECOND);
+    match gaps::explain_refusal(simulation, name, (time, margin), error, was_restored) {
+        Ok(cause) => simulation.count_event(format!("ArchiveRefused:{cause}")),
+        Err(details) => panic!("the restore of {name} to {time_ms} is refused outside a gap: {error}; {details}"),
+    }
 }
 
 /// Restores `name` to more times, and adds all its restores to its attempts.
 pub async fn verify_restores(driver: &mut Driver, name: &str, final_lists: &Lists) {
     let simulation = driver.simulation.clone();
-    let (has_wrong_clock, margin_ms) = {
-        let history = simulation.history.borrow();
-        let margin_ms = TIME_MARGIN_MS + if history.count_wrong_clocks() > 0 { MAX_LEADER_LEAD_MS } else { 0 };
-        (history.exceeds_clock_model(), margin_ms)
-    };
+    let (has_wrong_clock, margin_ms) =
+        (simulation.history.borrow().exceeds_clock_model(), compute_margin_ms(&simulation));
     let description = driver.run_until("admin", &doc! {"describeDatabase": name}, |_| true).await;
     let is_archived = REGION_NAMES.contains(&description.get_str("region").unwrap());
     if is_archived && !has_wrong_clock {
@@ -192,6 +206,16 @@ pub async fn verify_restores(driver: &mut Driver, name: &str, final_lists: &List
         assert_eq!(lists.as_ref(), Some(final_lists), "the restore of {name} to its latestRestoreTime");
         simulation.count_event("ArchiveLatestChecked");
     }
+    let repeated_times_ms = {
+        let database = &simulation.history.borrow().databases[name];
+        let restored_times_ms = database.restores.iter().map(|restore| restore.time_ms);
+        Vec::from_iter(restored_times_ms.take(REPEATED_RESTORE_COUNT).chain(database.unrestored_times_ms.clone()))
+    };
+    if is_archived && !has_wrong_clock {
+        for time_ms in repeated_times_ms {
+            record_restore(driver, name, time_ms, true).await;
+        }
+    }
     for _ in 0..FINAL_RESTORE_COUNT {
         let attempts = &simulation.history.borrow().databases[name]
             .attempts
@@ -202,33 +226,41 @@ pub async fn verify_restores(driver: &mut Driver, name: &str, final_lists: &List
         record_restore(driver, name, time_ms, is_archived && !has_wrong_clock).await;
     }
 
+    let restores = std::mem::take(&mut simulation.history.borrow_mut().databases.get_mut(name).unwrap().restores);
+    for restore in restores {
+        add_restore(&simulation, name, restore);
+    }
+}
+
+/// Checks `restore` as far as an override allows, and adds it to the attempts if it belongs to the final history.
+fn add_restore(simulation: &Simulation, name: &str, mut restore: RestoreRecord) {
+    let (time_ms, margin_ms) = (restore.time_ms, compute_margin_ms(simulation));
     let mut history = simulation.history.borrow_mut();
-    // The archive can have commits that a quorum override has lost, and a copy can lose its own.
-    let may_differ = history.determine_exposure(name) != Exposure::None
-        || history.find_store_loss().is_some_and(|loss| loss.region == Some(REGION_NAMES[0]));
-    let database = history.databases.get_mut(name).unwrap();
-    database.restores.retain(|_| !may_differ);
+    // A commit gets its time when it is proposed, and an outage can hide it from reads for any time after that. So a
+    // read after `time_ms` may lack a restored commit, but no restored commit has started later.
+    let (start_time, max_start_time) = match history.exceeds_clock_model() {
+        true => (0, u64::MAX),
+        false => (convert_to_time(time_ms - margin_ms), convert_to_time(time_ms + margin_ms)),
+    };
+    let database = &history.databases[name];
+    let later_attempts = database.attempts.iter().filter(|attempt| attempt.start_time > max_start_time);
+    for (key, value) in later_attempts.flat_map(Attempt::list_appends) {
+        let is_restored = restore.lists.get(&key).is_some_and(|values| values.contains(&value));
+        assert!(!is_restored, "the restore of {name} to {time_ms} has a later append: key={key} value={value}");
+    }
     let predicate = Predicate { first_key: 0, last_key: database.last_value + 10, min_length: 1 };
-    let convert_time = |time_ms: i64| (time_ms - compute_unix_time_ms(0)).max(0) as u64 * MILLISECOND;
-    for RestoreRecord { time_ms, end_time, lists, .. } in &database.restores {
-        // A commit gets its time when it is proposed, and an outage can hide it from reads for any time after that. So a
-        // read after `time_ms` may lack a restored commit, but no restored commit has started later.
-        let max_start_time = if has_wrong_clock { u64::MAX } else { convert_time(time_ms + margin_ms) };
-        let later_attempts = database.attempts.iter().filter(|attempt| attempt.start_time > max_start_time);
-        for operation in later_attempts.flat_map(|attempt| &attempt.operations) {
-            if let Operation::Append(key, value) = operation {
-                let is_restored = lists.get(key).is_some_and(|values| values.contains(value));
-                assert!(!is_restored, "the restore of {name} to {time_ms} has a later append: key={key} value={value}");
-            }
-        }
-        database.attempts.push(Attempt {
-            start_time: if has_wrong_clock { 0 } else { convert_time(time_ms - margin_ms) },
-            end_time: max_start_time.max(*end_time),
-            operations: vec![Operation::Read(predicate, lists.clone())],
-            outcome: Outcome::Committed,
-            is_single_write: false,
-            has_commit_request: false,
-        });
+    let mut attempt = Attempt {
+        start_time,
+        end_time: max_start_time.max(restore.end_time),
+        operations: vec![Operation::Read(predicate, restore.lists.clone())],
+        outcome: Outcome::Committed,
+        is_single_write: false,
+        has_commit_request: false,
+    };
+    if overrides::check_restore(&mut history, name, &mut restore, &mut attempt) {
+        let database = history.databases.get_mut(name).unwrap();
+        database.attempts.push(attempt);
+        database.restores.push(restore);
     }
 }
 

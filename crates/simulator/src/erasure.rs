@@ -12,12 +12,15 @@ use aho_corasick::AhoCorasick;
 use bson::spec::BinarySubtype;
 use bson::{Binary, doc};
 use hearthdb_protocol::topology::NodeRole;
+use std::ops::RangeInclusive;
 
 /// Waits for the erasure deadline, which a fault may restart, and panics if a file then holds an erased marker.
 /// Each run then erases another marker without a quorum, a store or the catalog.
 pub async fn check_erasure(driver: &Driver, database_names: &[String], deadline_seconds: u64) {
     let simulation = &driver.simulation;
-    let start_time = simulation.get_world().network.last_slow_job_time;
+    let slow_job_times =
+        Vec::from_iter(simulation.get_world().nodes.iter().map(|node| node.machine.last_slow_job_time.get()));
+    let start_time = slow_job_times.into_iter().max().unwrap_or(0);
     simulation.sleep_for(start_time.saturating_sub(simulation.get_time()) + deadline_seconds * SECOND).await;
     assert_markers_erased(simulation, &[]);
     if simulation.draw_bool(0.5) {
@@ -56,7 +59,7 @@ async fn check_erasure_beside_outage(driver: &mut Driver, deadline_seconds: u64)
     };
     simulation.sleep_for(deadline_seconds * SECOND).await;
     let (cause, home_region) = (format!("the deadline of {event}"), (source != target).then(|| target.to_owned()));
-    simulation.history.borrow_mut().erased_markers.push(ErasedMarker { marker, cause, home_region });
+    simulation.history.borrow_mut().erased_markers.push(ErasedMarker { marker, cause, home_region, start_time: None });
     assert_markers_erased(&simulation, &isolated_nodes);
     simulation.count_event(event);
     Some(())
@@ -73,12 +76,14 @@ async fn insert_marker(driver: &mut Driver, database_name: &str) -> Option<Marke
     let marker = driver.simulation.draw_bytes();
     let data = Binary { subtype: BinarySubtype::Generic, bytes: marker.into() };
     driver.run_command(database_name, &doc! {"insert": "erased", "documents": [{"data": data}]}).await.ok()?;
-    // No deadline starts before the shard has uploaded the insert, for which it needs a quorum.
-    let interval = driver.simulation.get_world().layout.archive.as_ref().map(|settings| settings.upload_interval);
-    if let Some(interval) = interval {
-        driver.simulation.sleep_for(interval.as_micros() as u64 + 2 * SECOND).await;
-    }
+    driver.simulation.sleep_for(compute_upload_delay(&driver.simulation)).await;
     Some(marker)
+}
+
+/// No deadline starts before the shard has uploaded the insert, for which it needs a quorum.
+pub fn compute_upload_delay(simulation: &Simulation) -> u64 {
+    let interval = simulation.get_world().layout.archive.as_ref().map(|settings| settings.upload_interval);
+    interval.map_or(0, |interval| interval.as_micros() as u64 + 2 * SECOND)
 }
 
 /// The stores spend the deadline of a new marker without a quorum, and with entries that cannot commit.
@@ -111,7 +116,12 @@ async fn erase_new_marker(driver: &Driver, database_name: &str) {
         }
     }
     let cause = format!("the last compaction of {database_name}");
-    simulation.history.borrow_mut().erased_markers.push(ErasedMarker { marker, cause, home_region: None });
+    simulation.history.borrow_mut().erased_markers.push(ErasedMarker {
+        marker,
+        cause,
+        home_region: None,
+        start_time: None,
+    });
     compare_replicas(simulation).await;
 }
 
@@ -129,19 +139,40 @@ fn isolate_stores_during_writes(driver: &Driver, database_names: &[String]) {
     }
 }
 
+/// Panics if `node`, which has been healthy for a whole deadline, holds a marker whose deadline started in `start_times`.
+pub fn check_due_markers(simulation: &Simulation, node: NodeIndex, start_times: RangeInclusive<u64>) {
+    {
+        let history = simulation.history.borrow();
+        let is_due = |erased: &&ErasedMarker| erased.start_time.is_some_and(|time| start_times.contains(&time));
+        let markers = Vec::from_iter(history.erased_markers.iter().filter(is_due));
+        let node = &simulation.get_world().nodes[node];
+        if markers.is_empty() || node.descriptor.role != NodeRole::Store {
+            return;
+        }
+        assert_node_lacks_markers(node, &markers);
+    }
+    simulation.count_event("ErasureCheckedOnHealthyStore");
+}
+
 fn assert_markers_erased(simulation: &Simulation, exempt_nodes: &[NodeIndex]) {
     let (world, history) = (simulation.get_world(), simulation.history.borrow());
-    let searcher = AhoCorasick::new(history.erased_markers.iter().map(|erased| erased.marker)).unwrap();
-    for (_, node) in
-        world.nodes.iter().enumerate().filter(|(index, node)| node.is_in_use() && !exempt_nodes.contains(index))
-    {
-        for (path, contents) in node.disk.read_files() {
-            for found in searcher.find_iter(&contents) {
-                let ErasedMarker { cause, home_region, .. } = &history.erased_markers[found.pattern()];
-                let (name, offset) = (&node.descriptor.name, found.start());
-                let is_at_home = home_region.as_ref() == Some(&node.descriptor.region);
-                assert!(is_at_home, "{path} of {name} still holds data at offset {offset} after {cause}");
-            }
+    let markers = Vec::from_iter(&history.erased_markers);
+    for index in world.find_nodes(|node| !exempt_nodes.contains(&node.machine.index)) {
+        assert_node_lacks_markers(&world.nodes[index], &markers);
+    }
+}
+
+fn assert_node_lacks_markers(node: &Node, markers: &[&ErasedMarker]) {
+    let searcher = AhoCorasick::new(markers.iter().map(|erased| erased.marker)).unwrap();
+    for (path, contents) in node.disk.read_files() {
+        for found in searcher.find_iter(&contents) {
+            let ErasedMarker { cause, home_region, start_time, .. } = markers[found.pattern().as_usize()];
+            let (name, offset) = (&node.descriptor.name, found.start());
+            let is_at_home = home_region.as_ref() == Some(&node.descriptor.region);
+            assert!(
+                is_at_home,
+                "{path} of {name} still holds data at offset {offset} after {cause}: start_time={start_time:?}"
+            );
         }
     }
 }

@@ -46,6 +46,11 @@ impl Simulation {
         self.new_tasks.borrow_mut().push(Box::pin(task));
     }
 
+    /// Starts a task that the run does not wait for. It must never finish.
+    pub fn spawn_monitor(&self, task: impl Future<Output = ()> + 'static) {
+        self.new_tasks.borrow_mut().push(Box::pin(task));
+    }
+
     /// Handles events until every task has finished.
     pub fn run_tasks(&self) {
         let mut tasks: Vec<Option<Task>> = Vec::new();

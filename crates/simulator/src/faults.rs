@@ -296,7 +296,7 @@ impl Injector {
             Fault::NoFreeDescriptors => {
                 let disk = self.get_disk(node);
                 disk.set_has_free_descriptors(false);
-                self.wait_for_fault_duration().await;
+                self.wait_for_disk_fault(&[node]).await;
                 disk.set_has_free_descriptors(true);
             }
             Fault::StaleMajority => self.form_stale_majority(group).await,
@@ -344,6 +344,12 @@ impl Injector {
 
     async fn wait_for_fault_duration(&self) {
         self.simulation.sleep_for(self.draw_fault_duration()).await;
+    }
+
+    async fn wait_for_disk_fault(&self, nodes: &[NodeIndex]) {
+        nodes.iter().for_each(|node| self.simulation.get_world().nodes[*node].machine.disk_fault_count += 1);
+        self.wait_for_fault_duration().await;
+        nodes.iter().for_each(|node| self.simulation.get_world().nodes[*node].machine.disk_fault_count -= 1);
     }
 
     fn draw_fault_duration(&self) -> u64 {
@@ -424,7 +430,8 @@ impl Injector {
         for disk in &disks {
             disk.set_capacity_bytes(disk.get_used_bytes() + self.simulation.choose_value(&[0, 100 << 10, 400 << 10]));
         }
-        self.wait_for_fault_duration().await;
+        nodes.iter().for_each(|node| self.simulation.get_world().nodes[*node].machine.has_had_full_disk = true);
+        self.wait_for_disk_fault(nodes).await;
         disks.iter().for_each(|disk| disk.set_capacity_bytes(u64::MAX));
     }
 

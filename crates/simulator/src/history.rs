@@ -3,7 +3,7 @@
 //! Each key holds a list to which transactions append unique values. The final list therefore gives the order of the
 //! key's versions, and each read names the version that it saw.
 
-use crate::archive::RestoreRecord;
+use crate::archive::{ArchiveHistory, RestoreRecord};
 use crate::change_stream::StreamRecord;
 use crate::network::MILLISECOND;
 use crate::node::compute_unix_time_ms;
@@ -101,6 +101,8 @@ pub struct DatabaseHistory {
     pub may_be_compacted: bool,
     pub streams: Vec<StreamRecord>,
     pub restores: Vec<RestoreRecord>,
+    /// The Unix times of the restores that have failed during the faults.
+    pub unrestored_times_ms: Vec<i64>,
     pub last_value: Value,
     pub first_region: &'static str,
     pub move_requests: Vec<MoveRequest>,
@@ -142,12 +144,17 @@ pub struct ErasedMarker {
     pub cause: String,
     /// The region that may keep the marker, if the document still exists.
     pub home_region: Option<String>,
+    /// When a healthy replica's deadline starts. `None` if only the end of the faults bounds that.
+    pub start_time: Option<u64>,
 }
 
 #[derive(Default)]
 pub struct History {
     pub erased_markers: Vec<ErasedMarker>,
     pub losses: Vec<Loss>,
+    pub archive: ArchiveHistory,
+    /// Each time at which a data shard was found in a new term, with its region.
+    pub failovers: Vec<(u64, &'static str)>,
     pub feeds: Vec<crate::feed::FeedRecord>,
     pub databases: BTreeMap<String, DatabaseHistory>,
     /// How often each fault and each kind of result has occurred.

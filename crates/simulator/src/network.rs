@@ -63,8 +63,6 @@ pub struct Network {
     pub blocked_links: FxHashSet<(NodeIndex, NodeIndex)>,
     /// Until these times, the links of a node hold their messages, as TCP does while it retransmits.
     pub stall_end_times: FxHashMap<NodeIndex, u64>,
-    /// When the last job that a slow disk has delayed will run.
-    pub last_slow_job_time: u64,
     /// When the last duplicated or reordered message will arrive.
     pub last_late_arrival_time: u64,
     queue: BTreeMap<(u64, u64), SimulationEvent>,
@@ -83,7 +81,6 @@ impl Network {
             link_faults: LinkFaults::default(),
             blocked_links: FxHashSet::default(),
             stall_end_times: FxHashMap::default(),
-            last_slow_job_time: 0,
             last_late_arrival_time: 0,
             queue: BTreeMap::new(),
             event_count: 0,

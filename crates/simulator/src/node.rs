@@ -78,6 +78,11 @@ pub struct Machine {
     pub clock_offset_ms: i64,
     /// Multiplies the duration of jobs.
     pub slowdown: u64,
+    /// When the last job that a slow disk has delayed will run.
+    pub last_slow_job_time: Cell<u64>,
+    /// The faults in progress that leave the disk without space, or the process without descriptors.
+    pub disk_fault_count: u32,
+    pub has_had_full_disk: bool,
     /// The CPU time, in microseconds, that each reading of the monotonic clock costs.
     pub work_unit: u64,
     /// When the core finishes the events that have arrived. They are handled on arrival, with the clock set to this
@@ -222,7 +227,7 @@ impl Context for NodeContext<'_> {
         };
         let delay = self.network.random.random_range(0..max_delay) * self.machine.slowdown;
         if self.machine.slowdown > 1 {
-            self.network.last_slow_job_time = self.network.last_slow_job_time.max(get_work_time() + delay);
+            self.machine.last_slow_job_time.update(|time| time.max(get_work_time() + delay));
         }
         self.state.queued_jobs.insert(id, job);
         self.schedule_event(delay, WorkerEvent::RunJob(id));

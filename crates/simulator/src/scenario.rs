@@ -6,12 +6,13 @@ use crate::change_stream::watch_database;
 use crate::control::{self, SCHEMA_NAME, choose_home_region, create_root_driver};
 use crate::counters::Counters;
 use crate::driver::{Driver, list_documents};
-use crate::erasure::check_erasure;
+use crate::erasure::{check_erasure, compute_upload_delay};
 use crate::executor::Simulation;
 use crate::faults::{Fault, draw_faults, inject_faults, list_spike_databases, prepare_region_removal};
 use crate::feed::{drain_feeds, follow_feed};
 use crate::history::DatabaseHistory;
 use crate::layout::{REGION_NAMES, ROOT_USER, SHORT_ERASURE_DEADLINE_SECONDS, SHORT_OUTCOME_RETENTION_MS};
+use crate::monitor::monitor_replicas;
 use crate::network::{MILLISECOND, SECOND};
 use crate::operator::run_init;
 use crate::region_copies::run_region_copies;
@@ -115,6 +116,10 @@ async fn run_scenario(
     let erasure_deadline_seconds = simulation.get_world().layout.storage.erasure_deadline_seconds;
     let checks_erasure = erasure_deadline_seconds == SHORT_ERASURE_DEADLINE_SECONDS;
 
+    if checks_erasure || has_archive {
+        let deadline = checks_erasure.then(|| erasure_deadline_seconds * SECOND + compute_upload_delay(&simulation));
+        simulation.spawn_monitor(monitor_replicas(simulation.clone(), deadline));
+    }
     if let Some(object_store) = object_store {
         archive::start_archive_clients(&simulation, object_store, &names, end_time);
     }

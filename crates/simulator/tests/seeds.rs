@@ -18,6 +18,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "Restored",
     "Compacted",
     "ErasureChecked",
+    "ErasureCheckedOnHealthyStore",
     "ErasureCheckedWithoutStore",
     "ErasureCheckedWithoutCatalog",
     "LateRetryAnswered",
@@ -44,7 +45,8 @@ fn restore_the_committed_state_from_the_archive() {
     let mut coverage = Coverage::check_first_seeds(30, RunOptions { has_archive: true, ..RunOptions::default() });
     assert!(coverage.counts["ArchiveRestored"] > 150, "the faults starve the restores: {:?}", coverage.counts);
     coverage.require_events([
-        "ArchiveRefused",
+        "ArchiveRefused:ClosedLog",
+        "ArchiveCheckedAfterOverride",
         "ArchiveOutage",
         "ArchiveUndropped",
         "ArchiveTimeChecked",
@@ -67,6 +69,7 @@ fn list_exposing_faults(bug: PlantedBug) -> Vec<Fault> {
         PlantedBug::RecoveringReplicaVotes => vec![Fault::StaleMajority],
         PlantedBug::SingleStepSuspension => vec![Fault::SplitDuringSuspension],
         PlantedBug::NoRangeCheck | PlantedBug::NoMoveFence | PlantedBug::NoOutcomeRecord => vec![Fault::Pause],
+        PlantedBug::NoWakeUp => vec![Fault::Pause],
         PlantedBug::ReusedCatalogIds | PlantedBug::NoHistoryCheck => vec![Fault::OverrideCatalog],
         PlantedBug::AppendWithoutSegment | PlantedBug::NoSegmentSync => vec![Fault::CrashAtSegmentStep],
         PlantedBug::NoIncarnationCheck => vec![Fault::ResumeReplacedNode],

@@ -278,7 +278,7 @@ impl TaskScheduler {
     pub fn block_task(&mut self, shard: &Shard<'_>, mut task: Task, cause: Blocked) {
         let (id, now) = (task.progress.id, shard.now);
         let (operation_state, wake_at) = match cause {
-            Blocked::Wait | Blocked::UncommittedParts => (OperationState::WaitingForDatabase, None),
+            Blocked::Wait | Blocked::WaitFor(_) => (OperationState::WaitingForDatabase, None),
             Blocked::WaitUntil(time) | Blocked::PacedUntil(time) => (OperationState::WaitingForDatabase, Some(time)),
             Blocked::Poll => (OperationState::WaitingForDatabase, Some(now + POLL_INTERVAL)),
             Blocked::UnsentReplies => (OperationState::WaitingForMemory, Some(now + MEMORY_POLL_INTERVAL)),

@@ -39,6 +39,7 @@ use crate::state::record::ActivatedCopy;
 use crate::state::versions::Versions;
 use crate::state::view::View;
 use crate::task::{Blocked, Progress, Task};
+use crate::wait_check::WaitCause;
 use hearthdb_base::Instant;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::{CommandError, ErrorCode};
@@ -261,7 +262,8 @@ impl ServingCopy {
             if shard.resources.is_memory_exhausted(|| self.compute_memory_bytes(), 0, shard.now) {
                 return Ok(HandlerResult::Respond(DataResponse::Overloaded, Validity::Permanent));
             }
-            if self.is_schema_required(shard, hint, operation, progress)? {
+            let is_schema_required = self.is_schema_required(shard, hint, operation, progress);
+            if shard.attribute_wait(WaitCause::Schema, is_schema_required)? {
                 return Ok(HandlerResult::Respond(DataResponse::SchemaRequired, Validity::Permanent));
             }
             if let Some(response) = self.wait_for_expiry(shard, operation, hint, progress)? {

@@ -6,6 +6,7 @@ use crate::resources::Resources;
 use crate::scheduler::MAX_INLINE_DURATION;
 use crate::serving::SchemaCache;
 use crate::task::TaskId;
+use crate::wait_check::WaitCause;
 use crate::watchers::Watchers;
 use crate::work_meter::WorkMeter;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, Job, JobId, WorkClock};
@@ -105,6 +106,8 @@ pub(crate) struct Shard<'a> {
     pub should_poll_disk: bool,
     /// The estimated work of the current task, if there is no `clock`.
     pub simulated_time: Duration,
+    /// What the current task has waited for, if it runs without an event.
+    pub stall_cause: Option<WaitCause>,
 }
 
 impl<'a> Shard<'a> {
@@ -116,7 +119,18 @@ impl<'a> Shard<'a> {
     ) -> Self {
         let (now, clock) = (context.get_time(), context.get_work_clock());
         let (time_limit, simulated_time) = (MAX_INLINE_DURATION, Duration::ZERO);
-        Self { context, resources, state, database, now, clock, time_limit, should_poll_disk: false, simulated_time }
+        Self {
+            context,
+            resources,
+            state,
+            database,
+            now,
+            clock,
+            time_limit,
+            should_poll_disk: false,
+            simulated_time,
+            stall_cause: None,
+        }
     }
 
     /// Returns a meter that ends with the current task's time. Pass it to `record_work` afterwards.

@@ -9,6 +9,7 @@ use crate::memory::CommandCharge;
 use crate::state::outcome::DatabasePosition;
 use crate::state::read_set::ReadSet;
 use crate::state::versions::{Pin, ValidationPosition};
+use crate::wait_check::WaitCause;
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobClass, JobOutput};
 use hearthdb_protocol::data::{DataOperation, DataRequest};
@@ -109,8 +110,8 @@ pub(crate) struct Progress {
     pub finished: Option<(Box<Execution>, Reservation)>,
     /// Whether the task has ever handed a statement to a job.
     pub has_executed: bool,
-    /// The session has used a later number since, which ends the task at its next run but does not wake it.
-    pub is_superseded: bool,
+    /// Set if the task's last run ended with a wait that only an event ends.
+    pub wait_cause: Option<WaitCause>,
     /// How often a statement's result was lost to a concurrent commit.
     pub retry_count: u8,
     /// How often a statement has failed because its snapshot was revoked.
@@ -153,14 +154,14 @@ pub(crate) struct Reservation {
 pub(crate) enum Blocked {
     /// Until the state of the database changes. Whatever ends the cause must set `should_resume`.
     Wait,
+    /// Like `Wait`, for a cause that `Shard::wait_while` checks.
+    WaitFor(WaitCause),
     /// Like `Wait`, but at most until this time.
     WaitUntil(Instant),
     /// For a cause outside the database that ends without an event, such as the shard's write pressure.
     Poll,
     /// Until the front has received more of the database's earlier replies.
     UnsentReplies,
-    /// Until a part of the task's large commit is applied.
-    UncommittedParts,
     /// Until the time that the task has reserved for the next part of its large commit.
     PacedUntil(Instant),
     /// The task has done one step of its work, and lets the others run.
@@ -178,7 +179,16 @@ pub(crate) enum Blocked {
 impl Blocked {
     /// Returns whether the task may be waiting for a commit of another task, which it must then not delay.
     pub fn depends_on_other_tasks(&self) -> bool {
-        matches!(self, Self::Wait | Self::WaitUntil(_) | Self::RetrySlot)
+        matches!(self, Self::WaitUntil(_) | Self::RetrySlot)
+            || self.get_wait_cause().is_some_and(|cause| cause != WaitCause::UnappliedPart)
+    }
+
+    pub fn get_wait_cause(&self) -> Option<WaitCause> {
+        match *self {
+            Self::Wait => Some(WaitCause::Unspecified),
+            Self::WaitFor(cause) => Some(cause),
+            _ => None,
+        }
     }
 }
 

@@ -39,6 +39,8 @@ struct NameClient {
     drivers: [Driver; REGION_NAMES.len()],
     name: String,
     start_time: u64,
+    /// When the creation of the name's latest database began.
+    creation_time: u64,
     last_id: i64,
     expected_ids: Vec<i64>,
     /// Counts the commands that may still take effect.
@@ -59,6 +61,7 @@ impl NameClient {
             }),
             name: format!("{prefix}_{}", simulation.get_time()),
             start_time: simulation.get_time(),
+            creation_time: simulation.get_time(),
             last_id: 0,
             expected_ids: Vec::new(),
             unknown_count: 0,
@@ -91,12 +94,15 @@ impl NameClient {
     /// Demands that the markers from `first_index` on leave the files of every region except `home_region`.
     fn record_erasure(&mut self, first_index: usize, cause: &str, home_region: Option<&str>) {
         let markers = self.markers.split_off(first_index);
+        // A move has only been requested.
+        let start_time = home_region.is_none().then(|| self.simulation.get_time());
         if !self.is_exposed_to_override() {
             self.simulation.history.borrow_mut().erased_markers.extend(markers.into_iter().map(|marker| {
                 ErasedMarker {
                     marker,
                     cause: format!("{cause} of {}", self.name),
                     home_region: home_region.map(Into::into),
+                    start_time,
                 }
             }));
         }
@@ -200,6 +206,7 @@ impl NameClient {
     }
 
     async fn create_database(&mut self) -> StepResult {
+        self.creation_time = self.simulation.get_time();
         let create = doc! {"createDatabase": &self.name, "region": choose_home_region(&self.simulation)};
         self.run_until_decided("admin", create, &[]).await?;
         self.check_documents().await?;
@@ -217,8 +224,13 @@ impl NameClient {
     async fn drop_database(&mut self) -> StepResult {
         let name = self.name.clone();
         match self.run_until_decided(&name, doc! {"dropDatabase": 1}, &[]).await {
-            // An earlier copy has dropped it.
-            Err(Interruption::Failure(failure)) if failure.get_code() == Some(NAMESPACE_NOT_FOUND) => {}
+            Err(Interruption::Failure(failure)) if failure.get_code() == Some(NAMESPACE_NOT_FOUND) => {
+                // Only a region that the catalog's recovery has not merged yet may know the database, which then stays.
+                // Otherwise an earlier copy of the command has dropped it.
+                if self.simulation.history.borrow().may_have_lost_catalog_commit(self.creation_time) {
+                    self.markers.clear();
+                }
+            }
             result => drop(result?),
         }
         self.expected_ids.clear();

@@ -8,6 +8,7 @@
 use super::{ServingCopy, Transaction};
 use crate::shard::Shard;
 use crate::task::Blocked;
+use crate::wait_check::WaitCause;
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::DataOperation;
 use std::time::Duration;
@@ -70,6 +71,6 @@ impl ServingCopy {
     /// Blocks new work that the move or the leader transfer would lose, or would have to wait for.
     pub(super) fn wait_for_transfer(&self, shard: &Shard<'_>, operation: &DataOperation) -> Result<(), Blocked> {
         let awaits_drain = self.drain_deadline.is_some() && matches!(operation, DataOperation::Begin { .. });
-        if self.is_frozen || shard.state.is_draining || awaits_drain { Err(Blocked::Wait) } else { Ok(()) }
+        shard.wait_while(WaitCause::Transfer, self.is_frozen || shard.state.is_draining || awaits_drain)
     }
 }

@@ -10,6 +10,7 @@ use crate::state::outcome::SessionOutcome;
 use crate::state::view::View;
 use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
+use crate::wait_check::WaitCause;
 use bytes::Bytes;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataResponse, Statement, TransactionId, TransactionState};
@@ -52,9 +53,8 @@ impl ServingCopy {
         FeedRecorder::await_erasure(shard, progress.feed_erasure_time)?;
         self.wait_until_writable(shard, progress)?;
         let properties = get_command_properties(&statement.command);
-        if self.unapplied_step.is_some() && properties.runs_in_steps && progress.finished.is_none() {
-            return Err(Blocked::Wait);
-        }
+        let starts_step = properties.runs_in_steps && progress.finished.is_none();
+        shard.wait_while(WaitCause::UnappliedStep, starts_step && self.unapplied_step.is_some())?;
         let view = self.get_newest_view(shard);
         let identity = statement.retry_identity;
         let (outcome, recorded_reply) = match self.needs_outcome_read(shard, id, identity, progress)? {
@@ -91,7 +91,6 @@ impl ServingCopy {
             return Ok(HandlerResult::RespondWhenApplied(response, Validity::Permanent));
         }
         if let Some(latest_number) = self.claim_number(id, &outcome) {
-            progress.is_superseded = latest_number > id.number;
             return Ok(reject_old_number(id.number, latest_number));
         }
         // A restore stops where a move does. A large insert continues even if its own parts have used the space.
@@ -108,7 +107,7 @@ impl ServingCopy {
                 Validity::CurrentTerm,
             ));
         }
-        self.refresh_size(shard, &view, progress)?;
+        shard.attribute_wait(WaitCause::ExactSize, self.refresh_size(shard, &view, progress))?;
         self.refresh_reply_size(shard, &view)?;
 
         let program = Program {
@@ -128,9 +127,7 @@ impl ServingCopy {
             return Ok(HandlerResult::RespondWhenApplied(build_response(output.reply.into()), Validity::CurrentTerm));
         }
         // The target of a running move would keep the rows that its copy already has.
-        if output.requests_erasure && self.captured_changes.is_some() {
-            return Err(Blocked::Wait);
-        }
+        shard.wait_while(WaitCause::RunningMove, output.requests_erasure && self.captured_changes.is_some())?;
         if output.requests_erasure {
             self.load_schema_state(shard)?;
             FeedRecorder::erase_events(shard, self.identity.keyspace, &mut progress.feed_erasure_time)?;
@@ -153,7 +150,7 @@ impl ServingCopy {
         }
         if output.is_unfinished {
             self.unapplied_step = Some(self.propose_writes(shard, writes));
-            return Err(Blocked::Wait);
+            return Err(Blocked::WaitFor(WaitCause::UnappliedStep));
         }
         self.schema.redact_failure(&mut writes);
         let reply = Bytes::from(output.reply);
@@ -182,7 +179,7 @@ impl ServingCopy {
                 (progress.id, None),
                 writes,
                 is_from_client,
-                shard.now,
+                shard,
             )?;
             let is_rejected = match program.kind {
                 // Validators and longer TTLs are adopted on a full disk too.
@@ -205,9 +202,8 @@ impl ServingCopy {
             return Ok((finished.output, finished.read_write_set.writes));
         }
         // A second run does not queue for a thread, so only one may run at a time.
-        if progress.reads_to_reserve.is_some() && self.write_priority.has_reserved_reads() {
-            return Err(Blocked::Wait);
-        }
+        let is_second_run = progress.reads_to_reserve.is_some();
+        shard.wait_while(WaitCause::ReservedReads, is_second_run && self.write_priority.has_reserved_reads())?;
         let reserved_reads = progress.reads_to_reserve.take();
         if reserved_reads.is_some() {
             self.release_write_priority(shard, progress.id);
@@ -231,7 +227,7 @@ impl ServingCopy {
             (progress.id, None),
             &writes,
             is_from_client,
-            shard.now,
+            shard,
         )?;
         Ok((output, writes))
     }

@@ -19,6 +19,7 @@ use crate::state::record::ActivatedCopy;
 use crate::state::versions::{Conflict, Pin, ValidationPosition, Versions};
 use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, TaskId};
+use crate::wait_check::WaitCause;
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::service::{ProposalId, WritePressure};
@@ -87,13 +88,13 @@ impl WritePriority {
         (task, session): (TaskId, Option<SessionKey>),
         writes: &WriteSet,
         yields_to_holders: bool,
-        now: Instant,
+        shard: &Shard<'_>,
     ) -> Result<(), Blocked> {
         let is_delayed = self.holder.is_none()
             && self.reserved_reads.as_ref().is_none_or(|(owner, _)| *owner != task)
             && (self.reserved_reads.iter().any(|(_, reads)| reads.overlaps_writes(writes))
-                || priorities.should_delay_commit((task, session), writes, yields_to_holders, now));
-        if is_delayed { Err(Blocked::Wait) } else { Ok(()) }
+                || priorities.should_delay_commit((task, session), writes, yields_to_holders, shard.now));
+        shard.wait_while(WaitCause::ContendedKeys, is_delayed)
     }
 
     /// Ends the priority with the holder's commit. Returns the number of its uncommitted parts, or `None` without a
@@ -138,8 +139,9 @@ impl WritePriority {
         {
             // Each database may have one part in flight, whose application wakes it.
             let is_window_full = shard.state.unapplied_parts.len() >= MAX_UNAPPLIED_PART_COUNT;
-            if is_window_full && holder.last_part_proposal > applied_proposal {
-                return Err(Blocked::UncommittedParts);
+            let part_wait = shard.wait_while(WaitCause::UnappliedPart, holder.last_part_proposal > applied_proposal);
+            if is_window_full {
+                part_wait?;
             }
             // At `Overloaded` the commits of all databases would wait, so a large commit slows down before that.
             if matches!(shard.context.get_write_pressure(), WritePressure::Elevated | WritePressure::LowMemory)
@@ -188,21 +190,13 @@ impl WritePriority {
 }
 
 impl ServingCopy {
-    /// Returns the task that the application of its last part will wake.
-    pub fn find_task_with_unapplied_part(&self, shard: &Shard<'_>) -> Option<TaskId> {
-        let holder = self.write_priority.holder.as_ref()?;
-        (holder.last_part_proposal > shard.state.applied_proposal).then_some(holder.task)
-    }
-
     /// Every path to `propose_writes` passes through here, in the same call.
     pub(super) fn wait_until_writable(&self, shard: &Shard<'_>, progress: &Progress) -> Result<(), Blocked> {
         let is_other_commit_ahead = match self.write_priority.get_holder() {
             Some(holder) => holder != progress.id,
             None => self.versions.is_backlogged(),
         };
-        if self.is_frozen || self.is_dropping || is_other_commit_ahead {
-            return Err(Blocked::Wait);
-        }
+        shard.wait_while(WaitCause::NotWritable, self.is_frozen || self.is_dropping || is_other_commit_ahead)?;
         // The database's other commits wait for the holder, so it must not wait at each of its steps.
         let is_holder = self.write_priority.get_holder().is_some();
         let blocking_pressure = if is_holder { WritePressure::Overloaded } else { WritePressure::Throttled };

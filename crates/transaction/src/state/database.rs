@@ -18,6 +18,7 @@ use crate::shard::{JobContinuation, Shard, Validity};
 use crate::summary::Summary;
 use crate::sweep::Sweep;
 use crate::task::{Blocked, Cancellation, Progress, Task, TaskId, TaskKind};
+use crate::wait_check::WaitCause;
 use hearthdb_base::{Instant, JobOutput};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
 use hearthdb_protocol::message::Response;
@@ -49,7 +50,7 @@ pub(crate) struct Database {
     /// Set by a change of state that a waiting task may have waited for.
     pub should_resume: bool,
     pub scheduled_at: Option<Instant>,
-    /// The tasks that `check_stalled_tasks` has woken. Each must block again.
+    /// The tasks that `check_stalled_tasks` has woken. None may find the cause of its wait absent.
     stalled_tasks: Vec<TaskId>,
     last_used_at: Instant,
     next_cleanup_at: Instant,
@@ -289,9 +290,6 @@ impl Database {
     /// Detects a missed wake-up, by running the tasks that have waited for long.
     fn check_stalled_tasks(&mut self, shard: &Shard<'_>) {
         self.stalled_tasks = self.scheduler.list_stalled_tasks(CLEANUP_INTERVAL, shard.now);
-        // Another database's part may have made room for that task's next one, which wakes no task.
-        let appending_task = self.copy.as_ref().and_then(|copy| copy.find_task_with_unapplied_part(shard));
-        self.stalled_tasks.retain(|id| Some(*id) != appending_task);
         if !self.stalled_tasks.is_empty() {
             self.scheduler.wake_waiting_tasks(shard.now);
         }
@@ -301,6 +299,7 @@ impl Database {
         (shard.time_limit, shard.simulated_time) = (time_limit, Duration::ZERO);
         let (id, is_first_run) = (task.progress.id, task.progress.timer.start_run());
         let is_stalled = !is_first_run && self.stalled_tasks.contains(&id) && task.progress.cancellation.is_none();
+        shard.stall_cause = task.progress.wait_cause.filter(|_| is_stalled);
         let disk_polls = &shard.resources.disk_polls;
         shard.should_poll_disk = disk_polls.should_poll(&task.progress);
         let result = match self.dispatch_task(shard, &mut task) {
@@ -311,10 +310,10 @@ impl Database {
             result => result.inspect(|()| disk_polls.record_finished_task(&task.progress)),
         };
         shard.should_poll_disk = false;
-        if is_stalled && result.is_ok() && !task.progress.is_superseded {
-            tracing::warn!(database = shard.database.0, "a task waited for an event that did not wake it");
-            debug_assert!(false, "missed wake-up: operation={:?}", task.get_data_operation());
+        if result.is_ok() {
+            shard.check_absent_cause(WaitCause::Unspecified);
         }
+        (shard.stall_cause, task.progress.wait_cause) = (None, result.as_ref().err().and_then(Blocked::get_wait_cause));
         if let Some(copy) = &mut self.copy {
             // Another delivery of the same statement may wait for this one.
             self.should_resume |= result.is_ok() && task.progress.has_executed;
