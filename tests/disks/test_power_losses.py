@@ -93,16 +93,21 @@ def test_failed_sync_of_log_directory(small_cluster: Cluster, should_fail_sync: 
     require_condition(poll_until(lambda: not has_small_segment(), 60), "the first, smaller segments are released")
     for store in stores:
         store.set_trigger("fail-once", 100 * should_fail_sync, "*/log")
-    # A paused store makes the logs grow beyond the 17 segments that are kept as spares.
-    stores[2].process.send_signal(signal.SIGSTOP)
-    write_log_bytes(database, 22 * segment_bytes)
-    stores[2].process.send_signal(signal.SIGCONT)
-    remaining_stores, deadline = list(stores), time.monotonic() + 45
-    while remaining_stores and time.monotonic() < deadline:
-        if failed_stores := [store for store in remaining_stores if store.find_log_lines("Input/output error")]:
-            remaining_stores = [store for store in remaining_stores if store not in failed_stores]
-            write_log_bytes(database, segment_bytes)
-        time.sleep(0.01)
+    remaining_stores = list(stores)
+    # A paused store makes the other stores' logs grow beyond the 17 segments that are kept as spares. Its own log may
+    # release too few at a time, so a second round can follow.
+    for paused_store in (stores[2], stores[0]):
+        paused_store.process.send_signal(signal.SIGSTOP)
+        write_log_bytes(database, 22 * segment_bytes)
+        paused_store.process.send_signal(signal.SIGCONT)
+        deadline = time.monotonic() + (180 if should_fail_sync else 45)
+        while set(remaining_stores) - {paused_store} and time.monotonic() < deadline:
+            if failed_stores := [store for store in remaining_stores if store.find_log_lines("Input/output error")]:
+                remaining_stores = [store for store in remaining_stores if store not in failed_stores]
+                write_log_bytes(database, segment_bytes)
+            time.sleep(0.01)
+        if not remaining_stores or not should_fail_sync:
+            break
     require_condition(not remaining_stores or not should_fail_sync, "a sync has failed on every store")
     require_condition(wait_until_ready(stores), "the stores are ready")
     assert_notes_after_crash(database, stores, insert_notes(database, stores, segment_bytes))

@@ -13,7 +13,7 @@ from typing import Any
 import pytest
 from bson import Int64
 
-from faults.wire_client import Connection, Reply, create_session_id, get_code
+from faults.wire_client import Connection, Reply, create_session_id, encode_request, get_code
 from harness import PASSWORD, Cluster, require_condition
 from outcomes import capture_status
 
@@ -23,21 +23,28 @@ OLDER_RUBY = {"name": "mongo-ruby-driver", "version": "2.18.3"}
 PERL = {"name": "MongoDB Perl Driver", "version": "2.2.2"}
 # With this budget, the waiting requests of one database may fill 4 MiB of a store thread's queue.
 SMALL_BUDGET = ("--set", f"storage.memory_budget_bytes={128 << 20}")
+# Waits for a CPU count only up to 2.5 ms, so a busy machine could hide the default delay of 8 ms.
+SMALL_TARGET_DELAY = ("--set", "front.overload_target_delay_ms=1")
 # A command above 64 KiB would bypass admission.
 PADDING = {"comment": "x" * 60_000}
 READER_COUNT = 600
+PIPELINED_READ_COUNT = 8
 RETRY_TIMEOUT_S = 20
 
 
 async def send_reads(cluster: Cluster) -> None:
+    """Sends each batch at once, so that the load does not depend on the speed of this process."""
     connection = Connection(cluster.base_port, "app", PASSWORD)
     # A much slower statement would yield to writes, which would then be admitted.
     pipeline = [{"$project": {"total": {"$sum": {"$range": ["$_id", 3000]}}}}]
+    request = encode_request("user_a", {"aggregate": "entries", "pipeline": pipeline, "cursor": {}} | PADDING)
     try:
+        await connection.log_in()
+        assert connection.writer
         while True:
-            await connection.run_command(
-                "user_a", {"aggregate": "entries", "pipeline": pipeline, "cursor": {}} | PADDING
-            )
+            connection.writer.writelines([request] * PIPELINED_READ_COUNT)
+            for _ in range(PIPELINED_READ_COUNT):
+                await connection.receive_reply()
     finally:
         connection.close()
 
@@ -85,7 +92,7 @@ def assert_retry(cluster: Cluster, driver: dict[str, str], fault: str | None) ->
 
 
 @pytest.mark.slow
-@pytest.mark.cluster_settings(arguments=SMALL_BUDGET)
+@pytest.mark.cluster_settings(arguments=SMALL_BUDGET + SMALL_TARGET_DELAY)
 @pytest.mark.parametrize("fault", ["overload", None], ids=["trigger", "control"])
 def test_ruby_retry_during_overload(small_cluster: Cluster, fault: str | None) -> None:
     """Ruby 2.26 gets an unknown outcome for the retry of an applied write, if the shard is overloaded.

@@ -56,7 +56,7 @@ define_planted_bugs! {
     NoClaimConflict,
     /// A front reports the abort of a transaction while another front's lease still lets that commit it.
     NoLeaseWait,
-    /// A database's waiting tasks are not woken when a task's priority to write ends.
+    /// The end of a transaction's or a commit's priority wakes no task.
     NoWakeUp,
 }
 

@@ -320,8 +320,8 @@ impl ServingCopy {
 
     /// Returns whether something that a task may wait for has ended since the last call.
     pub fn take_resume_signal(&mut self, now: Instant) -> bool {
-        std::mem::take(&mut self.should_resume)
-            | self.priorities.take_resume_signal(self.write_priority.get_holder(), now)
+        let has_priority_changed = self.priorities.take_resume_signal(self.write_priority.get_holder(), now);
+        std::mem::take(&mut self.should_resume) || (has_priority_changed && !is_planted(PlantedBug::NoWakeUp))
     }
 
     /// Returns a task of the copy's own that can start: a schema adoption, maintenance, or the expiry of outcomes.

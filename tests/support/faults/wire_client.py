@@ -38,6 +38,11 @@ def build_transaction_fields(session_id: dict[str, Binary], number: int, is_firs
     return {**fields, "startTransaction": True} if is_first else fields
 
 
+def encode_request(database: str, command: dict[str, Any]) -> bytes:
+    body = bson.encode({**command, "$db": database})
+    return struct.pack("<iiiiIB", 21 + len(body), 1, 0, 2013, 0, 0) + body
+
+
 class Connection:
     """One connection to the front at `port`. It connects and logs in on demand, and closes after a timeout."""
 
@@ -52,8 +57,7 @@ class Connection:
 
     def send_request(self, database: str, command: dict[str, Any]) -> None:
         assert self.writer, "the connection is not open"
-        body = bson.encode({**command, "$db": database})
-        self.writer.write(struct.pack("<iiiiIB", 21 + len(body), 1, 0, 2013, 0, 0) + body)
+        self.writer.write(encode_request(database, command))
 
     async def receive_reply(self) -> Reply:
         (length,) = struct.unpack("<i", await self.reader.readexactly(4))

@@ -14,7 +14,6 @@ use crate::state::outcome::{DatabasePosition, SessionOutcome, load_horizon};
 use crate::state::write_set::{WriteSet, append_write};
 use crate::task::{Blocked, Progress, read_or_prefetch};
 use bytes::Bytes;
-use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_protocol::data::{DataResponse, TransactionHandle, TransactionId};
 use hearthdb_protocol::service::ProposalId;
 use std::sync::Arc;
@@ -158,7 +157,7 @@ impl ServingCopy {
         let feed_writes =
             FeedRecorder::record_commit(shard, &self.executor.settings, &events, event_parts, transaction);
         let (keyspace, appended_part_count) = (self.identity.keyspace, self.write_priority.finish_commit());
-        self.should_resume |= appended_part_count.is_some() && !is_planted(PlantedBug::NoWakeUp);
+        self.should_resume |= appended_part_count.is_some();
         let appended_part_count = appended_part_count.unwrap_or(0);
         let proposal = shard.propose_timed(stamp.unix_time_ms, |batch, state| {
             match writes.get_encoded() {
