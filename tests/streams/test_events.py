@@ -205,6 +205,10 @@ def test_start_after_the_drop_of_a_collection_or_database(cluster: Cluster, data
         assert [event["operationType"] for event in late_events] == ["drop", "invalidate"]
     except OperationFailure as error:
         assert error.code == 286 and error.has_error_label("NonResumableChangeStreamError")
+    # A read replaces the cached route of its connection's thread.
+    rerouted_database = cluster.connect_client(front_index=0, maxPoolSize=1)[database.name]
+    assert rerouted_database.entries.find_one() is None
+    assert_history_lost(rerouted_database, resume_after=token)
     stream = watch_entries(database, start_after=events[-1]["_id"])
     database.entries.insert_one({"_id": 3})
     assert read_ids(stream) == [3]
