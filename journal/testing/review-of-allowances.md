@@ -12,7 +12,7 @@ A model that had written none of them reviewed each allowance that followed a fa
 | A database that moved in during that period may lose everything | Kept. Only the lost nodes held it. To prevent that, a move could not release its source while any target replica is down. |
 | Error 13 counts as "not sent" after a catalog loss | Narrowed to revoked connections. A front cannot tell which of its logins the new history revokes. The checker still requires that nothing was written. |
 | Erasure is unchecked in seeds that lose commits | Removed. It hid [a bug](../recovery/bugs.md#a-drop-did-not-erase-the-copy-of-a-lost-move). |
-| The erasure deadline is 15 s, and starts after the faults and the last slow job | Kept, and only partly justified: a replica that was down or cut off erases once it has caught up, and no program finishes before its disk does. Neither holds for a healthy replica, whose deadline is postponed too, so its late erasure during the faults goes unnoticed. It also hides a disk without any free space. After this check, half of the runs erase a new marker without a quorum and with entries that cannot commit, which covers [the fix for that case](../storage/bugs.md#exceptions-to-the-erasure-deadline). A first version did that instead of the ordinary check, and was weaker: it started later, compacted again, and gave markers in live rows two deadlines. |
+| The erasure deadline is 15 s, and starts after the faults and the last slow job | [Narrowed later](../bugs/k80-allowances-for-restores-and-erasure.md). At this review it was kept, and only partly justified: a replica that was down or cut off erases once it has caught up, and no program finishes before its disk does. Neither holds for a healthy replica, whose deadline is postponed too, so its late erasure during the faults goes unnoticed. It also hides a disk without any free space. After this check, half of the runs erase a new marker without a quorum and with entries that cannot commit, which covers [the fix for that case](../storage/bugs.md#exceptions-to-the-erasure-deadline). A first version did that instead of the ordinary check, and was weaker: it started later, compacted again, and gave markers in live rows two deadlines. |
 | Deletes are unchecked with a short retention of outcomes, or after an unknown outcome | Justified: a late insert may rightly bring the document back. |
 | A name is given up if its front does not reply | Removed for creates, drops, moves and reads of clients that [resend commands](../catalog/bugs.md#a-delayed-dropdatabase-deleted-the-next-database-of-its-name), which now also time out after 1 s. For other clients it is removed only for drops. It stays for writes, which may land late, and for the steps of a restore. |
 | A statement on the expiring collection may fail with 96 | Added after this review. It is [the documented refusal at a disputed time](../bugs/k14-expired-documents-at-a-disputed-time.md), accepted only with that message and after a store's clock has jumped. Seed 3207 on 3612179a, 1 of 1,500, met it: an override had left two voters, one with a wrong clock. The transaction must still leave no write. |
