@@ -24,4 +24,10 @@ was traced to a documented gap that the rule lacked:
 - A failover counts for the whole target region, not only for the database's shard.
 - The erasure after a move still counts from the end of the faults, because the client does not wait for the move. A fault restarts a store's whole deadline.
 
-No planted bug shows that the three new rules can fail.
+**Test.** No planted bug covers these rules. Three temporary changes showed that they can fail:
+
+| Change | Failed seeds |
+| --- | --- |
+| The target of a move keeps no snapshot for its base image | 1 of 30, by a refusal outside a gap |
+| An override starts no new log, with only `OverrideStores` | 7 of 30, two of them by the older check of `latestRestoreTime` |
+| The check of healthy stores uses half of the deadline | 3 of 40 |
