@@ -39,6 +39,7 @@ use crate::state::record::ActivatedCopy;
 use crate::state::versions::Versions;
 use crate::state::view::View;
 use crate::task::{Blocked, Progress, Task};
+use crate::wait_check::WaitCause;
 use hearthdb_base::Instant;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::{CommandError, ErrorCode};
@@ -261,7 +262,8 @@ impl ServingCopy {
             if shard.resources.is_memory_exhausted(|| self.compute_memory_bytes(), 0, shard.now) {
                 return Ok(HandlerResult::Respond(DataResponse::Overloaded, Validity::Permanent));
             }
-            if self.is_schema_required(shard, hint, operation, progress)? {
+            let is_schema_required = self.is_schema_required(shard, hint, operation, progress);
+            if shard.attribute_wait(WaitCause::Schema, is_schema_required)? {
                 return Ok(HandlerResult::Respond(DataResponse::SchemaRequired, Validity::Permanent));
             }
             if let Some(response) = self.wait_for_expiry(shard, operation, hint, progress)? {
@@ -318,8 +320,8 @@ impl ServingCopy {
 
     /// Returns whether something that a task may wait for has ended since the last call.
     pub fn take_resume_signal(&mut self, now: Instant) -> bool {
-        std::mem::take(&mut self.should_resume)
-            | self.priorities.take_resume_signal(self.write_priority.get_holder(), now)
+        let has_priority_changed = self.priorities.take_resume_signal(self.write_priority.get_holder(), now);
+        std::mem::take(&mut self.should_resume) || (has_priority_changed && !is_planted(PlantedBug::NoWakeUp))
     }
 
     /// Returns a task of the copy's own that can start: a schema adoption, maintenance, or the expiry of outcomes.
