@@ -141,6 +141,19 @@ Commit b5609737 fixes that. These are **plain** release builds on a fourth machi
 **This last gain corrects the shape more than the product.** Those lookups came from its small budget, which a store of the real size does not have. They also slowed 3436c0fc, so the ratio to it overstates what such a store gains.
 `visits` is below their threshold: there the gain over 886717bd, with the optimization, was 2.0 times cached and 3.4 times evicted.
 
+### `real` after the fixes of the limits
+
+Commit e07f8cb2 and 3436c0fc, both plain, alternated on one idle machine under the newer generator. Each run loaded new data and took 45 s of saturation first.
+Saturation ran for 15 s, the fixed rate for 60 s and the evicted step for 12 s. No transaction failed, and every run reconciled its counters.
+
+| Run | 0.4.0, saturated | 0.4.0, evicted (KB read) | e07f8cb2, saturated | p99 at 15,000/s | e07f8cb2, evicted (KB read) |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 12,648 | 5,336 (153) | 30,203 | 11.8 ms | 22,080 (14) |
+| 2 | 11,352 | 4,755 (158) | 26,707 | 12.1 ms | 24,028 (14) |
+| 3 | 11,929 | 4,975 (163) | 27,058 | 12.2 ms | 24,030 (13) |
+
+These meet the four goals of `real`. The range overlaps that of b5609737 on another machine, so no cost of the fixes in between shows. `wide` was not run.
+
 ### Journals and slow clients
 
 Runs of 8 s beside 14,700/s on 40,000 databases. A cell has the other databases' p99 in ms, and the journal's commits per second. The manual had 74 to 117 ms and 52 ms, from a cluster after faults and without a control.
@@ -262,16 +275,3 @@ The tables for 300,000 transactions/s and 40,000 moves a minute on 107 machines 
 | Creating 30 million databases | 1,029 s | 920 s | The catalog's one thread. The other machines were 85 to 92% idle. |
 | The load with moves and faults | 600 s, fixed | 484 s | The one thread of each store's network tunnel |
 | A transaction in it: typical, slowest 1% | 74 ms, 298 ms | 34 ms, 118 ms | The same round trips over bare TCP |
-
-### `real` after the fixes of the limits
-
-Commit e07f8cb2 and 3436c0fc, both plain, alternated on one idle machine under the newer generator. Each run loaded new data and took 45 s of saturation first.
-Saturation ran for 15 s, the fixed rate for 60 s and the evicted step for 12 s. No transaction failed, and every run reconciled its counters.
-
-| Run | 0.4.0, saturated | 0.4.0, evicted (KB read) | e07f8cb2, saturated | p99 at 15,000/s | e07f8cb2, evicted (KB read) |
-| --- | --- | --- | --- | --- | --- |
-| 1 | 12,648 | 5,336 (153) | 30,203 | 11.8 ms | 22,080 (14) |
-| 2 | 11,352 | 4,755 (158) | 26,707 | 12.1 ms | 24,028 (14) |
-| 3 | 11,929 | 4,975 (163) | 27,058 | 12.2 ms | 24,030 (13) |
-
-These meet the four goals of `real`. The range overlaps that of b5609737 on another machine, so no cost of the fixes in between shows. `wide` was not run.
