@@ -88,7 +88,7 @@ impl Connection {
     /// Streams the items of the `listDatabases` command whose home is `region`, or all of them.
     pub async fn stream_databases(
         &self,
-        command: Document,
+        mut command: Document,
         region: Option<&str>,
     ) -> anyhow::Result<impl Stream<Item = anyhow::Result<Document>>> {
         if let Some(region) = region {
@@ -99,10 +99,10 @@ impl Connection {
                 "there is no region {region:?}; the regions are {}",
                 names.join(", ")
             );
+            // The front then ignores an unknown home between two other regions.
+            command.insert("filter", doc! {"region": region});
         }
-        Ok(self.stream_items(command, "databases").try_filter(move |database| {
-            std::future::ready(region.is_none() || database.get_str("region").ok() == region)
-        }))
+        Ok(self.stream_items(command, "databases"))
     }
 
     /// Returns the names in the order of the regions' ids.

@@ -72,7 +72,7 @@ pub async fn print_listing(remote: Remote<ListArgs>, listing: &Listing) -> anyho
 }
 
 pub async fn print_databases(connection: &Connection, args: ListDatabasesArgs) -> anyhow::Result<()> {
-    // The region is filtered here, so small pages would only add round trips.
+    // `limit` counts the names of all regions, so small pages would only add round trips.
     let command = DATABASES.build_command(&args.list, args.list.limit.filter(|_| args.region.is_none()))?;
     let items = connection.stream_databases(command, args.region.as_deref()).await?;
     DATABASES.print_items(items, &args.list, connection.prints_json).await

@@ -341,12 +341,23 @@ pub struct DatabaseDescription {
     pub name: String,
     pub route: Route,
     pub region: String,
-    /// The target region of the last queued move. Listings leave it empty.
+    /// The target region of the last queued move. A listing sets it only if the home may be either `region` or this one.
     pub moving_to: Option<String>,
     /// Set only by `DescribeDatabase`, if the database has a schema and its home responds.
     pub status: Option<DatabaseStatus>,
     /// Those of all regions. Set only by `DescribeDatabase`.
     pub archives: Vec<RegionArchive>,
+}
+
+impl DatabaseDescription {
+    pub fn describe_unknown_home(&self) -> String {
+        format!(
+            "the home of database {:?} is unknown: the catalog reaches neither shard of its move from region {:?} to {:?}",
+            self.name,
+            self.region,
+            self.moving_to.as_deref().unwrap_or_default()
+        )
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

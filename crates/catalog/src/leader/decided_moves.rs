@@ -2,7 +2,8 @@
 //!
 //! The region feed has `moveOut` and `moveIn` before the catalog learns of the decision. So a query that covers a running
 //! move between regions waits for a round of probes, which asks each source, and the target if the source does not answer.
-//! If neither answers, the query is repeated while the target's region is reachable, whose consumers may have read `moveIn`.
+//! If neither answers, the home is unknown. The query is then repeated for up to `MAX_SILENCE` while the target's region is
+//! reachable, and otherwise reports that.
 //! The feed has `dropDatabase` early too, so a round also waits for the drops in progress, unless their shards are slow.
 //!
 //! # Invariants
@@ -26,11 +27,20 @@ use std::time::Duration;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A drop with a replacement takes two round trips.
 const MAX_DROP_WAIT: Duration = Duration::from_secs(2);
+/// Outlasts an election.
+const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// Further queries receive `Pending`.
 const MAX_WAITING_QUERY_COUNT: usize = 10_000;
 
-/// The homes that the moves of one round have reached.
-pub type DecidedHomes = Arc<FxHashMap<DatabaseId, Home>>;
+#[derive(Clone, Copy)]
+pub enum ProbedHome {
+    Reached(Home),
+    /// The move may have reached this home.
+    Possible(Home),
+}
+
+/// The homes that the moves of one round have reached, or may have reached.
+pub type DecidedHomes = Arc<FxHashMap<DatabaseId, ProbedHome>>;
 
 struct WaitingQuery {
     caller: Caller,
@@ -54,9 +64,11 @@ pub struct DecidedMoves {
     probes: FxHashMap<CallId, Probe>,
     awaited_drops: Vec<TaskId>,
     drop_deadline: Instant,
-    homes: FxHashMap<DatabaseId, Home>,
-    /// The moves of the current round about which neither shard has answered.
+    homes: FxHashMap<DatabaseId, ProbedHome>,
+    /// The moves of the current round about which neither shard has answered, and whose target's region is reachable.
     unanswered_moves: Vec<DatabaseId>,
+    /// The end of the first round without an answer about each of those moves, since the last answer.
+    silence_start_times: FxHashMap<DatabaseId, Instant>,
     /// Each waits until the commit with that number is applied.
     probed_queries: VecDeque<(u64, WaitingQuery, DecidedHomes)>,
 }
@@ -82,6 +94,11 @@ fn covers_name(query: &Query, name: &str) -> bool {
 impl DecidedMoves {
     pub fn owns_call(&self, call: CallId) -> bool {
         self.probes.contains_key(&call)
+    }
+
+    fn record_answer(&mut self, probe: Probe, new_home: Option<Home>) {
+        self.silence_start_times.remove(&probe.database);
+        self.homes.extend(new_home.map(|home| (probe.database, ProbedHome::Reached(home))));
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
@@ -135,7 +152,11 @@ impl Catalog {
             let (number, homes) = (moves.last_commit_number, Arc::new(std::mem::take(&mut moves.homes)));
             let mut queries = std::mem::replace(&mut moves.current_round, std::mem::take(&mut moves.next_round));
             let tasks = moves.unanswered_moves.drain(..).filter_map(|database| self.tasks.find_task(database));
+            moves.silence_start_times.retain(|database, _| self.tasks.find_task(*database).is_some());
             for task in tasks.filter(|task| find_target(task).is_some()) {
+                if now - *moves.silence_start_times.entry(task.database).or_insert(now) >= MAX_SILENCE {
+                    continue;
+                }
                 for waiting in queries.extract_if(.., |waiting| covers_name(&waiting.query, &task.name)) {
                     let reason = format!("neither shard of the move of database {:?} reports its home", task.name);
                     send_pending(context, waiting.caller, reason);
@@ -180,7 +201,9 @@ impl Catalog {
     }
 
     fn probe_target(&mut self, context: &mut dyn LeaderContext, probe: Probe) {
-        if !probe.is_sent_to_target {
+        if probe.is_sent_to_target {
+            self.decided_moves.homes.insert(probe.database, ProbedHome::Possible(probe.target));
+        } else {
             self.send_probe(context, Probe { is_sent_to_target: true, ..probe }, probe.target);
         }
     }
@@ -192,21 +215,18 @@ impl Catalog {
         response: Option<Response>,
     ) {
         let probe = self.decided_moves.probes.remove(&call).expect("the call is a probe");
-        let home = match response {
-            Some(Response::Lifecycle(LifecycleResponse::Moved(home))) => Some(home),
+        let moves = &mut self.decided_moves;
+        match response {
+            Some(Response::Lifecycle(LifecycleResponse::Moved(home))) => moves.record_answer(probe, Some(home)),
             Some(Response::Lifecycle(LifecycleResponse::Described(_))) => {
-                probe.is_sent_to_target.then_some(probe.target)
+                moves.record_answer(probe, probe.is_sent_to_target.then_some(probe.target))
             }
-            None if probe.is_sent_to_target => {
-                self.decided_moves.unanswered_moves.push(probe.database);
-                None
-            }
+            Some(_) if probe.is_sent_to_target => moves.record_answer(probe, None),
             _ => {
+                moves.unanswered_moves.extend(probe.is_sent_to_target.then_some(probe.database));
                 self.probe_target(context, probe);
-                None
             }
-        };
-        self.decided_moves.homes.extend(home.map(|home| (probe.database, home)));
+        }
         self.advance_resolved_queries(context);
     }
 }

@@ -1,14 +1,15 @@
 //! Reads of the catalog's applied state: lookups, listings, the status, and the feeds.
 
-use super::commands::get_region_name;
+use super::commands::{build_rejection, get_region_name};
 use super::databases::{build_not_found_rejection, describe_database};
-use super::decided_moves::DecidedHomes;
+use super::decided_moves::{DecidedHomes, ProbedHome};
 use super::moves::{Move, find_last_client_move};
 use super::state::Metadata;
 use super::tasks::Step;
 use super::{Catalog, send_pending};
 use crate::rows::{Row, Table, decode_value, encode_entry_key, get_entry_feed, read_entry, read_value, scan_rows};
 use hearthdb_base::Instant;
+use hearthdb_document::ErrorCode;
 use hearthdb_protocol::archive::RegionArchive;
 use hearthdb_protocol::catalog::{
     CatalogResponse, CatalogStatus, DirectoryRequest, DirectoryResponse, Entry, EntryKey, HistoryTag, MAX_PAGE_ITEMS,
@@ -123,9 +124,11 @@ impl Catalog {
     ) {
         let topology = self.state.applied_metadata.topology.clone();
         let snapshots = get_entry_snapshots(context, &self.state.applied_metadata);
+        // Also returns the other region that may be the home.
         let resolve_home = move |route: Route| match homes.get(&route.database) {
-            Some(&home) if home.epoch > route.home.epoch => Route { home, ..route },
-            _ => route,
+            Some(&ProbedHome::Reached(home)) if home.epoch > route.home.epoch => (Route { home, ..route }, None),
+            Some(&ProbedHome::Possible(home)) if home.epoch > route.home.epoch => (route, Some(home.shard.region)),
+            _ => (route, None),
         };
         match query {
             Query::DescribeDatabase { name } => {
@@ -139,7 +142,13 @@ impl Catalog {
                     };
                     let moves: Vec<Move> = read_value(&*moves, name.as_bytes(), mode)?.unwrap_or_default();
                     let moving_to = find_last_client_move(&moves, &route).map(|last_move| last_move.to_region);
-                    let mut description = describe_database(&topology, &name, resolve_home(route), moving_to);
+                    let (route, possible_region) = resolve_home(route);
+                    let mut description = describe_database(&topology, &name, route, possible_region.or(moving_to));
+                    if possible_region.is_some() {
+                        let message = description.describe_unknown_home();
+                        let rejection = build_rejection(ErrorCode::FailedToSatisfyReadPreference, message);
+                        return Ok(Response::Catalog(CatalogResponse::Completed(Err(rejection))));
+                    }
                     description.archives = read_archives(&*snapshots.control, mode)?;
                     Ok(build_response(Reply::Database(Box::new(description))))
                 });
@@ -158,7 +167,8 @@ impl Catalog {
             Query::ListDatabases(request) => self.reader.serve_scan(context, caller, move || {
                 let page = list_entries(&snapshots, EntryKey::Route, &request, |name, entry| {
                     let route = entry.into_route().filter(|_| !name.starts_with(STAGED_NAME_PREFIX))?;
-                    Some(describe_database(&topology, &name, resolve_home(route), None))
+                    let (route, possible_region) = resolve_home(route);
+                    Some(describe_database(&topology, &name, route, possible_region))
                 })?;
                 Ok(build_response(Reply::Databases(page)))
             }),

@@ -2,6 +2,7 @@
 
 use crate::cluster::Cluster;
 use crate::requests::{build_create, build_drop, build_move};
+use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{PageRequest, Query, Reply};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse};
 use hearthdb_protocol::message::Request;
@@ -43,6 +44,15 @@ fn list_epochs(cluster: &mut Cluster, prefix: &str) -> Vec<u64> {
     cluster.list_databases(prefix, 10).iter().map(|description| description.route.home.epoch).collect()
 }
 
+fn assert_unknown_home(cluster: &mut Cluster) {
+    let databases = cluster.list_databases("", 10);
+    assert_eq!(Vec::from_iter(databases.iter().map(|database| database.moving_to.is_some())), [true, false]);
+    let (now, query) = (cluster.now, Query::DescribeDatabase { name: "journal".to_owned() });
+    let correlation_id = cluster.get_front(1).client.start_query(now, query);
+    let error = cluster.wait_for_reply(1, correlation_id).unwrap_err();
+    assert_eq!(error.code, ErrorCode::FailedToSatisfyReadPreference, "{error:?}");
+}
+
 #[test]
 fn a_listing_waits_until_a_shard_of_a_move_answers() {
     let mut cluster = create_cluster_with_decided_move();
@@ -56,12 +66,19 @@ fn a_listing_waits_until_a_shard_of_a_move_answers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_listing_has_the_target_of_a_move_between_unreachable_regions() {
+fn queries_report_an_unknown_home_during_a_move_between_unreachable_regions() {
     let mut cluster = create_cluster_with_decided_move();
     cluster.isolated_regions.extend([2, 3]);
     cluster.run_for_ms(20_000);
-    assert_eq!(list_epochs(&mut cluster, "journal"), [2], "known issue");
+    assert_unknown_home(&mut cluster);
+}
+
+#[test]
+fn queries_report_an_unknown_home_if_both_shards_of_a_move_stay_silent() {
+    let mut cluster = create_cluster_with_decided_move();
+    assert_unknown_home(&mut cluster);
+    cluster.filter_request = Box::new(|_, _| true);
+    assert_eq!(list_epochs(&mut cluster, "journal"), [2]);
 }
 
 #[test]

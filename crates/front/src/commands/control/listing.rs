@@ -19,10 +19,12 @@ use bson::raw::{CStr, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr
 use bson::rawdoc;
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_document::{CommandError, Document, Environment, ErrorCode, Filter, Scope, StoredSchema};
-use hearthdb_protocol::catalog::{MAX_PAGE_ITEMS, MoveState, Page, PageRequest, Query, Reply, Role, User, UserId};
+use hearthdb_protocol::catalog::{
+    DatabaseDescription, MAX_PAGE_ITEMS, MoveState, Page, PageRequest, Query, Reply, Role, User, UserId,
+};
 use hearthdb_protocol::worker::{Context, catch_panic};
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 /// A page ends at the first name after this many bytes.
@@ -66,6 +68,8 @@ struct Listing {
     limit: Option<u32>,
     name_count: u32,
     items: RawArrayBuf,
+    /// The received databases whose home is either `region` or `moving_to`, by name.
+    unknown_homes: BTreeMap<String, DatabaseDescription>,
     /// The initial size of `ranges`.
     range_bytes: usize,
     memory_charge: Option<Charge>,
@@ -190,6 +194,15 @@ fn restrict_ranges(ranges: Vec<NameRange>, prefix: &str) -> VecDeque<NameRange> 
     ranges.into()
 }
 
+fn build_database_item(database: &DatabaseDescription, region: &str, epoch: u64) -> RawDocumentBuf {
+    // Typed drivers require `sizeOnDisk` and `empty`, which the catalog does not track.
+    let mut item = rawdoc! { "name": database.name.as_str(), "sizeOnDisk": 0_i64, "empty": false };
+    item.append(cstr!("region"), region);
+    item.append(cstr!("epoch"), epoch as i64);
+    item.append(cstr!("schema"), database.route.schema.as_deref().map_or(RawBsonRef::Null, RawBsonRef::String));
+    item
+}
+
 impl Listing {
     fn new(
         user_id: UserId,
@@ -226,6 +239,7 @@ impl Listing {
             limit,
             name_count: 0,
             items,
+            unknown_homes: BTreeMap::new(),
             range_bytes,
             memory_charge: None,
         })
@@ -331,7 +345,20 @@ impl Listing {
         let filter = Filter::parse(Document::new(self.filter.as_bytes()), &scope)?;
         let mut selected_items = RawArrayBuf::new();
         for item in self.items.into_iter().flatten().filter_map(RawBsonRef::as_document) {
-            if filter.matches_document(Document::new(item.as_bytes()), &scope)? {
+            let is_selected = filter.matches_document(Document::new(item.as_bytes()), &scope)?;
+            if !self.unknown_homes.is_empty()
+                && let Some(database) = item.get_str("name").ok().and_then(|name| self.unknown_homes.get(name))
+                && let Some(target_region) = &database.moving_to
+            {
+                let moved_item = build_database_item(database, target_region, database.route.home.epoch + 1);
+                if is_selected != filter.matches_document(Document::new(moved_item.as_bytes()), &scope)?
+                    || (is_selected && !self.is_name_only)
+                {
+                    let message = database.describe_unknown_home();
+                    return Err(CommandError::new(ErrorCode::FailedToSatisfyReadPreference, message));
+                }
+            }
+            if is_selected {
                 let fields = item.iter().flatten().filter(|(name, _)| !self.is_name_only || name.as_str() == "name");
                 selected_items.push(fields.collect::<RawDocumentBuf>());
             }
@@ -361,20 +388,19 @@ impl Listing {
         })
     }
 
-    fn build_items(&self, reply: Reply) -> Result<NamedItems> {
+    fn build_items(&mut self, reply: Reply) -> Result<NamedItems> {
         fn convert_page<T>(page: Page<T>, convert_item: impl Fn(T) -> (String, RawDocumentBuf)) -> NamedItems {
             (page.items.into_iter().map(convert_item).collect(), page.next)
         }
         Ok(match reply {
-            Reply::Databases(page) => convert_page(page, |item| {
-                // Typed drivers require `sizeOnDisk` and `empty`, which the catalog does not track.
-                let mut description = rawdoc! { "name": item.name.as_str(), "sizeOnDisk": 0_i64, "empty": false };
-                description.append(cstr!("region"), item.region);
-                description.append(cstr!("epoch"), item.route.home.epoch as i64);
-                description
-                    .append(cstr!("schema"), item.route.schema.as_deref().map_or(RawBsonRef::Null, RawBsonRef::String));
-                (item.name, description)
-            }),
+            Reply::Databases(page) => {
+                let unknown_homes = page.items.iter().filter(|item| item.moving_to.is_some());
+                self.unknown_homes.extend(unknown_homes.map(|item| (item.name.clone(), item.clone())));
+                convert_page(page, |item| {
+                    let description = build_database_item(&item, &item.region, item.route.home.epoch);
+                    (item.name, description)
+                })
+            }
             Reply::Users(mut page) => {
                 page.items.retain(|user| self.can_show_user(user));
                 convert_page(page, |user| (user.name.clone(), build_user_description(&user, self.shows_credentials)))
