@@ -56,19 +56,8 @@ class FrontShutdownListener(monitoring.CommandListener):
         pass
 
 
-@pytest.mark.parametrize(
-    "is_retryable",
-    [
-        pytest.param(
-            False,
-            id="trigger",
-            marks=pytest.mark.known_issue(
-                "A write that is not retryable gets error 91 at a stopping front", is_deterministic=False
-            ),
-        ),
-        pytest.param(True, id="control", marks=pytest.mark.slow),
-    ],
-)
+@pytest.mark.slow
+@pytest.mark.parametrize("is_retryable", [False, True], ids=["trigger", "control"])
 def test_non_retryable_write_at_stopping_front(small_cluster: Cluster, is_retryable: bool) -> None:
     """An update_many succeeds although the front that the driver has selected, one of two, is stopping.
 

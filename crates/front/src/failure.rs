@@ -181,7 +181,8 @@ impl Failure {
     pub fn for_shutdown(kind: RequestKind) -> Self {
         Self::new(ErrorCode::ShutdownInProgress, "the front is shutting down").with_labels(match kind {
             RequestKind::Read => &[],
-            RequestKind::Write => &[NO_WRITES_PERFORMED],
+            // A driver retries such a write only with the labels of an overload.
+            RequestKind::Write => Self::for_overload(kind, "").labels,
             RequestKind::RetryableWrite => &[RETRYABLE_WRITE_ERROR, NO_WRITES_PERFORMED],
             RequestKind::TransactionEnd => &[RETRYABLE_WRITE_ERROR],
             RequestKind::FirstStatement { .. } | RequestKind::LaterStatement => &[TRANSIENT_TRANSACTION_ERROR],
@@ -192,7 +193,7 @@ impl Failure {
     pub fn for_control_shutdown(kind: RequestKind) -> Self {
         let failure = Self::for_shutdown(kind);
         match kind {
-            RequestKind::Read | RequestKind::Write => failure.with_labels(Self::for_overload(kind, "").labels),
+            RequestKind::Read => failure.with_labels(Self::for_overload(kind, "").labels),
             _ => failure,
         }
     }

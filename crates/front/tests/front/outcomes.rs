@@ -234,7 +234,11 @@ fn finish_open_transactions_before_shutdown() {
     front.send_command(second_connection, build_insert());
     assert_eq!(front.poll_reply(second_connection), None);
     assert_success(&front.forward_command(connection, build_commit(1), DataResponse::Committed));
-    assert_failure(&front.poll_reply(second_connection).unwrap(), 91, &["NoWritesPerformed"]);
+    assert_failure(
+        &front.poll_reply(second_connection).unwrap(),
+        91,
+        &["SystemOverloadedError", "RetryableError", "NoWritesPerformed"],
+    );
     assert_eq!(front.worker.get_status(), WorkerStatus::Stopped);
 }
 
