@@ -97,22 +97,24 @@ class Pulsewell:
         self.client.admin.command("createDatabase", name, region=region, schema="pulsewell_family")
 
     def join_family(self, user_id: str, family_id: str) -> bool:
-        """Returns false if the account is being deleted.
+        """Returns false if the account is deleted or being deleted.
 
         No transaction spans two databases. The profile is written first, so that a later `delete_account` finds the
-        family, and read last, because a concurrent one may have passed the family before the user joined it.
+        family. A concurrent one may pass the family before the user joins it, and then changes `removal_count`.
         """
-        profile = self.get_user_database(user_id).profile
+        profile, journal = self.get_user_database(user_id).profile, self.get_family_database(family_id).journal
         active_filter = {"_id": user_id, "is_deleted": {"$ne": True}}
-        if not profile.update_one(active_filter, {"$addToSet": {"families": family_id}}).matched_count:
-            return False
-        journal = self.get_family_database(family_id).journal
-        journal.update_one({"_id": family_id}, {"$addToSet": {"members": user_id}}, upsert=True)
-        with ignore_missing_database():
-            if profile.find_one(active_filter):
+        while True:
+            journal.update_one({"_id": family_id}, {"$inc": {"removal_count": 0}}, upsert=True)
+            [removal_count] = journal.distinct("removal_count", {"_id": family_id})
+            is_active = False
+            with ignore_missing_database():
+                is_active = profile.update_one(active_filter, {"$addToSet": {"families": family_id}}).matched_count > 0
+            if not is_active:
+                return False
+            unchanged_filter = {"_id": family_id, "removal_count": removal_count}
+            if journal.update_one(unchanged_filter, {"$addToSet": {"members": user_id}}).matched_count:
                 return True
-        self._remove_member(user_id, family_id)
-        return False
 
     def append_entry(self, user_id: str, family_id: str, text: str) -> None:
         """Raises `PermissionError` unless the user is a member of the family."""
@@ -184,7 +186,7 @@ class Pulsewell:
 
         def run_statements(session: ClientSession) -> None:
             deleted_count = database.entries.delete_many({"author": user_id}, session=session).deleted_count
-            update = {"$pull": {"members": user_id}, "$inc": {"entry_count": -deleted_count}}
+            update = {"$pull": {"members": user_id}, "$inc": {"entry_count": -deleted_count, "removal_count": 1}}
             database.journal.update_one({"_id": family_id}, update, session=session)
 
         with self.client.start_session() as session:

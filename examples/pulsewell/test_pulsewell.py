@@ -6,9 +6,11 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pytest
 from pulsewell import Document, JournalReplica, Pulsewell
+from pymongo.collection import Collection
 from pymongo.database import Database
 from pymongo.errors import OperationFailure
 from reminder_queue import ReminderQueue
@@ -73,7 +75,7 @@ def test_append_concurrently_and_delete_account(application: Pulsewell) -> None:
     application.delete_account("cy")
     assert application.list_entries("lee", limit=100) == ["di"] * 20
     journal = application.get_family_database("lee").journal.find_one()
-    assert journal == {"_id": "lee", "members": ["di"], "entry_count": 20}
+    assert journal == {"_id": "lee", "members": ["di"], "entry_count": 20, "removal_count": 1}
     assert "user_cy" not in application.client.list_database_names()
     with pytest.raises(PermissionError):
         application.append_entry("cy", "lee", "text")
@@ -175,7 +177,7 @@ def test_repeat_account_deletion_with_a_dropped_family(application: Pulsewell) -
 def test_join_family_during_account_deletion(
     application: Pulsewell, monkeypatch: pytest.MonkeyPatch, interrupted_operation: str
 ) -> None:
-    """One operation runs completely after the other has accessed the profile, and before it accesses a family."""
+    """One operation runs completely after the other has started, and before it accesses a family."""
     user_id = family_id = interrupted_operation
     application.create_account(user_id, "Gil", "us-east")
     for created_family_id in ("previous", family_id):
@@ -200,6 +202,25 @@ def test_join_family_during_account_deletion(
     operations.pop(interrupted_operation)(interrupted_instance)
     assert not operations
     assert application.get_family_database(family_id).journal.distinct("members") == []
+
+
+def test_join_family_that_ends_after_its_last_write(application: Pulsewell, monkeypatch: pytest.MonkeyPatch) -> None:
+    """A deletion runs completely just before a join adds the member, and the joining process ends just after."""
+    application.create_account("ida", "Ida", "us-east")
+    application.create_family("ida", "us-east")
+    update_one = Collection.update_one
+
+    def update_and_exit(collection: Collection[Document], query: Document, update: Document, **options: Any) -> Any:
+        if "members" not in update.get("$addToSet", {}):
+            return update_one(collection, query, update, **options)
+        application.delete_account("ida")
+        update_one(collection, query, update, **options)
+        raise SystemExit
+
+    monkeypatch.setattr(Collection, "update_one", update_and_exit)
+    with pytest.raises(SystemExit):
+        application.join_family("ida", "ida")
+    assert application.get_family_database("ida").journal.distinct("members") == []
 
 
 def test_run_script(cluster: Cluster) -> None:
