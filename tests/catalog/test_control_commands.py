@@ -24,7 +24,18 @@ NINE_STORES = (*SHORT_RTT, "--stores", "9", "--set", "placement.replica_count=3"
 
 @pytest.mark.slow
 @pytest.mark.cluster_settings(region_count=2, arguments=SHORT_RTT)
-@pytest.mark.parametrize("round_trip_s", [0.9, 0.05], ids=["trigger", "control"])
+@pytest.mark.parametrize(
+    "round_trip_s",
+    [
+        pytest.param(0.9, id="trigger"),
+        pytest.param(0.05, id="control"),
+        pytest.param(
+            2,
+            id="very_slow",
+            marks=pytest.mark.known_issue("A very slow client cannot change a name on which another repeats commands"),
+        ),
+    ],
+)
 def test_move_on_slow_link(small_cluster: Cluster, round_trip_s: float) -> None:
     """A client with a round trip of 900 ms moves a database for which another client repeats createDatabase.
 

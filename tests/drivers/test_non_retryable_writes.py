@@ -57,8 +57,24 @@ class FrontShutdownListener(monitoring.CommandListener):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_retryable", [False, True], ids=["trigger", "control"])
-def test_non_retryable_write_at_stopping_front(small_cluster: Cluster, is_retryable: bool) -> None:
+@pytest.mark.parametrize(
+    ("is_retryable", "has_backpressure"),
+    [
+        pytest.param(False, True, id="trigger"),
+        pytest.param(True, True, id="control"),
+        pytest.param(
+            False,
+            False,
+            id="without_backpressure",
+            marks=pytest.mark.known_issue(
+                "A driver without backpressure reports error 91 of a stopping front", is_deterministic=False
+            ),
+        ),
+    ],
+)
+def test_non_retryable_write_at_stopping_front(
+    small_cluster: Cluster, is_retryable: bool, has_backpressure: bool
+) -> None:
     """An update_many succeeds although the front that the driver has selected, one of two, is stopping.
 
     Control: the same holds for update_one, which is retryable.
@@ -66,7 +82,9 @@ def test_non_retryable_write_at_stopping_front(small_cluster: Cluster, is_retrya
     small_cluster.create_named_database().entries.insert_one({"_id": 1, "count": 0})
     ports = start_second_front(small_cluster)
     listener = FrontShutdownListener(small_cluster, ports)
-    client: Client = MongoClient(build_uri(small_cluster, *ports), event_listeners=[listener])
+    client: Client = MongoClient(
+        build_uri(small_cluster, *ports), event_listeners=[listener], maxAdaptiveRetries=2 * has_backpressure
+    )
     entries = small_cluster.cleanup.enter_context(client).user_a.entries
     update_documents = entries.update_one if is_retryable else entries.update_many
     status = capture_status(update_documents, {"_id": 1}, {"$inc": {"count": 1}})
