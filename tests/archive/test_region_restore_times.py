@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from archives import FAST_UPLOADS, list_objects, mark_time
-from harness import assert_promise, run_cluster, wait_until
+from harness import assert_promise, run_cluster, run_hearthdb, wait_until
 from markers import with_trigger
 from scenarios.archived_regions import HOME, SMALL_CLUSTER, ArchiveDirectory, flush_archives, run_region_restore
 
@@ -32,6 +32,30 @@ def test_region_restore_has_the_databases_of_its_time_or_fails(tmp_path: Path, i
             assert_promise(exit_status == 1 and "has no commits after" in output, output)
         else:
             assert (exit_status, target.client.user_a.entries.count_documents({})) == (0, 1), output
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("The logs of a successor cluster hide a shard that had stopped uploading")
+@with_trigger
+def test_region_restore_beside_the_logs_of_a_successor(tmp_path: Path, is_triggered: bool) -> None:
+    """The same outage, and the new cluster archives at that URL before its restore. The control does not."""
+    archive, key_path = ArchiveDirectory(tmp_path), tmp_path / "archive.key"
+    run_hearthdb("generate-secret", key_path)
+    arguments = [*SMALL_CLUSTER, *FAST_UPLOADS, "--set", f"archive.key_file={key_path}"]
+    with run_cluster([HOME], arguments) as source, run_cluster([HOME], arguments) as target:
+        archive.configure_region(source)
+        flush_archives(source)
+        archive.replace_link(archive.regular_file)
+        source.create_named_database().entries.insert_one({})
+        at_time = mark_time()
+        source.close_clients()
+        source.kill_running_nodes()
+        archive.replace_link(archive.objects)
+        if is_triggered:
+            archive.configure_region(target)
+            flush_archives(target)
+        exit_status, output = run_region_restore(target, archive.url, key_path, HOME, "--at", at_time.isoformat())
+        assert_promise(exit_status == 1 and "has no commits after" in output, f"{exit_status=}, {output=}")
 
 
 @pytest.mark.parametrize("has_head", [True, False])

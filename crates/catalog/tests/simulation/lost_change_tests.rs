@@ -453,6 +453,16 @@ fn a_creation_on_a_shard_that_the_region_no_longer_has_fails_and_frees_its_name(
     );
 }
 
+/// An expected failure: the region lists the shard until its stores count as dead.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_creation_avoids_a_shard_that_has_just_lost_all_replicas() {
+    let mut cluster = Cluster::new(1, 8);
+    cluster.filter_request = Box::new(|shard, _| shard.index != 4);
+    let results = ["a", "b", "c"].map(|name| cluster.run_command(1, build_create(name, 1)).is_ok());
+    assert_eq!(results, [true; 3], "known issue");
+}
+
 #[test]
 fn a_lost_move_of_a_recovered_database_is_found() {
     let mut cluster = Cluster::new(3, 6);

@@ -357,6 +357,11 @@ fn create_second_history(seed: u64, first_entry_count: usize, entry_count: usize
     // Each entry stores the commit index of its time, so only a further entry shows a restarted C that it has commits.
     cluster.commit_entries(SHARD, first_entry_count);
     cluster.wait_for_convergence(SHARD);
+    replace_history(cluster, entry_count)
+}
+
+/// Also returns the disk that C had in the first history.
+fn replace_history(mut cluster: Cluster, entry_count: usize) -> (Cluster, Disk) {
     let first_disk = cluster.get_node(C).disk.copy_disk();
     [A, B, C].into_iter().for_each(|node| cluster.crash_node(node));
     cluster.history = Default::default();
@@ -387,6 +392,29 @@ fn elect_no_replica_whose_log_lacks_the_commits_of_a_restarted_majority() {
         cluster.replace_disk(C, Disk::new(0));
         cluster.wait_for_convergence(SHARD);
         cluster.commit_entries(SHARD, 1);
+    }
+}
+
+/// An expected failure: the log's base tells only the terms since the last registration.
+#[test]
+#[should_panic(expected = "known issue")]
+fn elect_no_replica_of_another_history_whose_truncated_log_has_a_late_restart() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::with_group(seed);
+        for _ in 0..4 {
+            [A, B, C].into_iter().for_each(|node| cluster.restart_node(node));
+            cluster.wait_for_convergence(SHARD);
+            cluster.commit_entries(SHARD, 1000);
+            cluster.wait_for_convergence(SHARD);
+        }
+        let (mut cluster, first_disk) = replace_history(cluster, 30);
+        cluster.kill_node(C);
+        [A, B].into_iter().for_each(|node| cluster.restart_node(node));
+        cluster.advance_time(1000);
+        cluster.history = Default::default();
+        cluster.replace_disk(C, first_disk);
+        cluster.advance_time(10_000);
+        assert!(cluster.get_failure(C).is_some(), "known issue: C continues with seed={seed}");
     }
 }
 
