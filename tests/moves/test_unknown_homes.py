@@ -13,8 +13,10 @@ from outcomes import capture_outcome, capture_status
 @pytest.mark.cluster_settings(region_count=3)
 def test_listings_during_a_move_between_silent_regions(small_cluster: Cluster) -> None:
     """Only the replies that depend on the home of the moving database fail, and they succeed once its stores return."""
-    small_cluster.create_named_database("user_a", REGIONS[0])
-    small_cluster.create_named_database("user_b", REGIONS[1])
+    # A move starts only once the catalog knows the shards of its target region, which a creation also waits for.
+    names = ["user_a", "user_b", "user_c"]
+    for name, region in zip(names, REGIONS, strict=False):
+        small_cluster.create_named_database(name, region)
     admin = small_cluster.client.admin
     stores = [store for region in REGIONS[1:3] for store in small_cluster.list_nodes("store", region)]
     for store in stores:
@@ -24,14 +26,15 @@ def test_listings_during_a_move_between_silent_regions(small_cluster: Cluster) -
         lambda: not any(region["isReachable"] for region in admin.command("describeCatalog")["regions"][1:]),
         "both regions are unreachable",
     )
-    require_condition(admin.command("listMoves")["moves"][0]["state"] != "queued", "the move has started")
+    [move] = admin.command("listMoves")["moves"]
+    require_condition(move["state"] != "queued", f"the move has started, but {move=}")
 
     outcomes = [capture_outcome(admin.command, "describeDatabase", "user_b")]
     for options in ({}, {"filter": {"region": REGIONS[1]}}, {"filter": {"region": REGIONS[2]}, "nameOnly": True}):
         outcomes.append(capture_outcome(admin.command, "listDatabases", **options))
     assert [getattr(outcome, "code", None) for outcome in outcomes] == [133] * 4, outcomes
     assert all('database "user_b" is unknown' in outcome.message for outcome in outcomes), outcomes
-    assert small_cluster.client.list_database_names() == ["user_a", "user_b"]
+    assert small_cluster.client.list_database_names() == names
     assert admin.command("listDatabases", filter={"region": REGIONS[0]})["databases"][0]["name"] == "user_a"
     assert small_cluster.run_cli("list-databases", "--region", REGIONS[0], check=False) == "ok"
 

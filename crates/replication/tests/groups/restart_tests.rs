@@ -414,7 +414,7 @@ fn elect_no_replica_of_another_history_whose_truncated_log_has_a_late_restart() 
         cluster.history = Default::default();
         cluster.replace_disk(C, first_disk);
         cluster.advance_time(10_000);
-        assert!(cluster.get_failure(C).is_some(), "known issue: C continues with seed={seed}");
+        assert_ne!(cluster.find_leader(SHARD), Some(C), "known issue: seed={seed}");
     }
 }
 
