@@ -21,7 +21,9 @@ pub enum SessionMessage {
     /// Tells the front that holds this claim that a `Notify` has aborted it, so that its commit needs a `Verify`.
     LeaseRevocation(ClaimOwner),
     /// A `CopyRequest` for only the sessions of the partition with this index and of its descendants. From cluster version 5.
-    SubtreeCopyRequest(CopyRequest, u32),
+    /// With the version of the requester's previous map, a store that is no voter responds too, and a copy is partial only
+    /// if its source has neither restarted nor left the partition since that version.
+    SubtreeCopyRequest(CopyRequest, u32, Option<u64>),
 }
 
 /// Identifies one start of a transaction.

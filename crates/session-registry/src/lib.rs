@@ -10,6 +10,7 @@ mod tests;
 
 pub use partition_map::{Partition, PartitionMap};
 
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Address, Instant, RegionId, ShardId};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::message::Message;
@@ -18,9 +19,9 @@ use hearthdb_protocol::session_registry::{
     CopiedRecord, CopyRequest, RequestBatch, ResultBatch, SessionMessage, SessionResult,
 };
 use hearthdb_protocol::worker::Context;
-use recovery::{Exports, Recovery, RecoveryCause};
+use recovery::{Exports, Recovery, RecoveryCause, SkippedMaps};
 use relay::Relay;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use table::{Horizon, SessionTable, compute_horizon};
 
@@ -54,6 +55,10 @@ pub struct SessionRegistry {
     /// The store's map is from its disk and placement has yet to confirm it, so it may be from any time.
     is_map_stored: bool,
     map: PartitionMap,
+    /// An earlier process may have been a voter in any map up to this version.
+    start_version: u64,
+    /// The version of the map with which this worker last stopped being a voter, by shard index.
+    removal_versions: BTreeMap<u32, u64>,
     /// The partitions of which this worker is a voter, by shard index.
     partitions: BTreeMap<u32, OwnPartition>,
     /// The shard index of each running recovery, by its id.
@@ -84,6 +89,8 @@ impl SessionRegistry {
             start_horizon,
             is_map_stored,
             map: PartitionMap::default(),
+            start_version: u64::MAX,
+            removal_versions: BTreeMap::new(),
             partitions: BTreeMap::new(),
             recovery_indexes: BTreeMap::new(),
             former_partitions: BTreeMap::new(),
@@ -107,16 +114,16 @@ impl SessionRegistry {
                 self.handle_requests(context, map, from, &batch);
                 return batch.map_version > map.version;
             }
-            SessionMessage::CopyRequest(request) | SessionMessage::SubtreeCopyRequest(request, _)
+            SessionMessage::CopyRequest(request) | SessionMessage::SubtreeCopyRequest(request, ..)
                 if request.map_version > map.version =>
             {
                 return true;
             }
             SessionMessage::CopyRequest(request) => {
-                self.handle_copy_request(context, from, request, request.source.index)
+                self.handle_copy_request(context, from, request, request.source.index, None)
             }
-            SessionMessage::SubtreeCopyRequest(request, index) => {
-                self.handle_copy_request(context, from, request, index)
+            SessionMessage::SubtreeCopyRequest(request, index, previous_version) => {
+                self.handle_copy_request(context, from, request, index, previous_version)
             }
             SessionMessage::CopyPage(page) => {
                 if let Some(&index) = self.recovery_indexes.get(&page.request.recovery_id)
@@ -166,16 +173,28 @@ impl SessionRegistry {
         from: Address,
         request: CopyRequest,
         subtree_index: u32,
+        previous_version: Option<u64>,
     ) {
+        // The requester ignores the horizon of a partial copy, which therefore must lack no record of a skipped map.
+        let removal_version = self.removal_versions.get(&request.source.index).copied().unwrap_or(0);
+        let may_be_partial = previous_version.is_none_or(|version| self.start_version.max(removal_version) <= version);
         if let Some(OwnPartition { table, recovery, .. }) = self.partitions.get(&request.source.index) {
-            if !recovery.as_ref().is_some_and(|recovery| recovery.defers_export(&request, context.get_time())) {
-                let is_partial = recovery.as_ref().is_some_and(Recovery::is_promotion);
+            let accepts_partial_copy = request.accepts_partial_copy && may_be_partial;
+            if !recovery
+                .as_ref()
+                .is_some_and(|recovery| recovery.defers_export(accepts_partial_copy, context.get_time()))
+            {
+                let is_partial = may_be_partial && recovery.as_ref().is_some_and(Recovery::is_promotion);
                 self.exports.handle_request(context, from, request, subtree_index, table, is_partial);
             }
         } else if let Some(FormerPartition { table, is_partial, .. }) =
             self.former_partitions.get(&request.source.index)
         {
-            self.exports.handle_request(context, from, request, subtree_index, table, *is_partial);
+            self.exports.handle_request(context, from, request, subtree_index, table, may_be_partial && *is_partial);
+        } else if previous_version.is_some() && may_be_partial {
+            let now = context.get_time();
+            let empty_table = SessionTable::new(self.region, compute_horizon(now, Duration::ZERO), now);
+            self.exports.handle_request(context, from, request, subtree_index, &empty_table, true);
         }
     }
 
@@ -216,6 +235,9 @@ impl SessionRegistry {
             return;
         }
         let previous_map = std::mem::replace(&mut self.map, PartitionMap::new(map));
+        if self.is_map_stored || previous_map.iterate_partitions().next().is_none() {
+            self.start_version = map.version;
+        }
         if !self.is_map_stored && is_region_bootstrapping(map, self.region) {
             self.start_horizon = Horizon::MIN;
             let tables = self.partitions.values_mut().map(|partition| &mut partition.table);
@@ -241,7 +263,7 @@ impl SessionRegistry {
             let index = partition.shard.index;
             let mut own_partition = previous_partitions.remove(&index).unwrap_or_else(|| {
                 let records = early_records.remove(&index).unwrap_or_default();
-                self.create_partition(context, &partition, &previous_map, map.shards[&partition.shard].version, records)
+                self.create_partition(context, &partition, &previous_map, map, records)
             });
             let share = MAX_RECORD_COUNT as u64 * key_counts[&index] / own_key_count.max(1);
             own_partition.max_length = (share as usize).max(MIN_TABLE_LENGTH);
@@ -252,6 +274,7 @@ impl SessionRegistry {
             .collect();
         for (index, OwnPartition { table, recovery, .. }) in previous_partitions {
             let is_partial = recovery.as_ref().is_some_and(Recovery::is_promotion);
+            self.removal_versions.insert(index, map.version);
             self.former_partitions.insert(index, FormerPartition { table, is_partial, removal_time: now });
         }
         self.advance_recoveries(context);
@@ -262,11 +285,11 @@ impl SessionRegistry {
         context: &mut dyn Context,
         Partition { shard, voters }: &Partition,
         previous_map: &PartitionMap,
-        map_version: u64,
+        map: &RegionMap,
         mut records: Vec<(SessionKey, CopiedRecord)>,
     ) -> OwnPartition {
         let (own_node, now) = (context.get_address().node, context.get_time());
-        let current_horizon = compute_horizon(now, Duration::ZERO);
+        let (current_horizon, map_version) = (compute_horizon(now, Duration::ZERO), map.shards[shard].version);
         let (cause, horizon) = match previous_map.find_voters(shard.index) {
             // An earlier process may have been a voter in a map that it has not stored.
             _ if self.is_map_stored || previous_map.iterate_partitions().next().is_none() => {
@@ -277,8 +300,15 @@ impl SessionRegistry {
                 new_voters.retain(|node| *node != own_node && !former_voters.contains(node));
                 // A store needs one version of the map to join, and another to leave.
                 let knows_all_voters = map_version <= previous_map.get_version() + 1;
+                let is_mostly_new = !new_voters.is_empty() && 2 * new_voters.len() + 1 >= voters.len();
+                let skipped_maps = (!knows_all_voters && is_mostly_new && is_version_5_active()).then(|| {
+                    let mut stores = BTreeSet::from_iter(map.stores.keys().chain(former_voters).chain(voters).copied());
+                    stores.remove(&own_node);
+                    SkippedMaps { previous_version: previous_map.get_version(), other_stores: Vec::from_iter(stores) }
+                });
+                let former_voters = former_voters.clone();
                 (
-                    RecoveryCause::Promotion { former_voters: former_voters.clone(), new_voters, knows_all_voters },
+                    RecoveryCause::Promotion { former_voters, new_voters, knows_all_voters, skipped_maps },
                     current_horizon,
                 )
             }

@@ -3,7 +3,8 @@
 //! # Invariants
 //! - A recovery ends only with copies of enough voters to intersect every majority that this process was not part of.
 //!   They are a majority of the other voters, or a majority of the former voters and all voters that are new in this map.
-//!   The latter counts only if no store can have both joined and left between two maps of this store.
+//!   The latter counts only if no store can have both joined and left between two maps of this store,
+//!   or together with a copy from every other store of the region, as `SkippedMaps` describes.
 //! - A copy has every record that its source held at the first request. From then on the source gives each front a map
 //!   that is at least as new as the requester's, so no front counts it toward a majority of the former voters.
 
@@ -34,14 +35,27 @@ enum Import {
     Complete { horizon: Horizon, is_partial: bool },
 }
 
+/// A voter of a map that this store has skipped can be any of `other_stores`. Each of them copies either every record that
+/// it has received as a voter since `previous_version`, or a table whose horizon limits the coverage.
+pub struct SkippedMaps {
+    pub previous_version: u64,
+    pub other_stores: Vec<NodeId>,
+}
+
 pub enum RecoveryCause {
     /// The process has started as a voter, or the partition has no predecessor.
     Restart,
     /// This process has seen the shard form, so the partition's parent has all of its earlier records.
     Split,
     /// The store's previous map had `former_voters`. `new_voters` are the other stores that have joined since then.
-    /// Unless `knows_all_voters`, further ones may have joined and left.
-    Promotion { former_voters: NodeList, new_voters: NodeList, knows_all_voters: bool },
+    /// Unless `knows_all_voters`, further ones may have joined and left. Then `skipped_maps` is set if every majority of
+    /// the other voters has a new one, so that their recoveries would wait for each other.
+    Promotion {
+        former_voters: NodeList,
+        new_voters: NodeList,
+        knows_all_voters: bool,
+        skipped_maps: Option<SkippedMaps>,
+    },
 }
 
 pub struct Recovery {
@@ -84,13 +98,18 @@ impl Recovery {
         matches!(self.cause, RecoveryCause::Promotion { .. })
     }
 
+    fn get_skipped_maps(&self) -> Option<&SkippedMaps> {
+        let RecoveryCause::Promotion { skipped_maps, .. } = &self.cause else { return None };
+        skipped_maps.as_ref()
+    }
+
     /// A copy of a new voter lacks the partition's history until that voter has the records of its predecessors.
-    pub fn defers_export(&self, request: &CopyRequest, now: Instant) -> bool {
+    pub fn defers_export(&self, accepts_partial_copy: bool, now: Instant) -> bool {
         self.is_progressing(now)
             && match self.cause {
                 RecoveryCause::Restart => false,
                 RecoveryCause::Split => true,
-                RecoveryCause::Promotion { .. } => !request.accepts_partial_copy,
+                RecoveryCause::Promotion { .. } => !accepts_partial_copy,
             }
     }
 
@@ -111,6 +130,10 @@ impl Recovery {
         let mut nodes = voters.clone();
         if let RecoveryCause::Promotion { former_voters, new_voters, .. } = &self.cause {
             nodes.extend(former_voters.iter().chain(new_voters).copied().filter(|node| !voters.contains(node)));
+        }
+        if let Some(skipped_maps) = self.get_skipped_maps() {
+            nodes.retain(|node| !skipped_maps.other_stores.contains(node));
+            nodes.extend(skipped_maps.other_stores.iter().copied());
         }
         for &node in &nodes {
             let position = match self.imports.get(&(source.shard, node)) {
@@ -143,14 +166,16 @@ impl Recovery {
         }
     }
 
-    /// A majority of a skipped membership has a new voter, or is a majority of the former voters.
+    /// A majority of a skipped membership has one of `possible_voters`, or is a majority of the former voters.
     fn find_promotion_horizon(&self, source: ShardId) -> Option<Horizon> {
-        let RecoveryCause::Promotion { former_voters, new_voters, knows_all_voters: true } = &self.cause else {
+        let RecoveryCause::Promotion { former_voters, new_voters, knows_all_voters, skipped_maps } = &self.cause else {
             return None;
         };
+        let possible_voters: &[NodeId] =
+            if *knows_all_voters { new_voters } else { &skipped_maps.as_ref()?.other_stores };
         let copies = former_voters.iter().filter_map(|node| self.find_copy(source, *node));
         let horizons = copies.filter(|(_, is_partial)| !is_partial).map(|(horizon, _)| horizon);
-        new_voters.iter().try_fold(find_majority_horizon(horizons, former_voters.len())?, |horizon, node| {
+        possible_voters.iter().try_fold(find_majority_horizon(horizons, former_voters.len())?, |horizon, node| {
             let (voter_horizon, is_partial) = self.find_copy(source, *node)?;
             Some(if is_partial { horizon } else { horizon.max(voter_horizon) })
         })
@@ -163,7 +188,11 @@ impl Recovery {
         let request =
             CopyRequest { recovery_id: self.id, source, map_version: self.map_version, accepts_partial_copy, position };
         let message = Message::Session(match is_version_5_active() {
-            true => SessionMessage::SubtreeCopyRequest(request, self.index),
+            true => SessionMessage::SubtreeCopyRequest(
+                request,
+                self.index,
+                self.get_skipped_maps().map(|maps| maps.previous_version),
+            ),
             false => SessionMessage::CopyRequest(request),
         });
         context.send_message(Address { node, worker: source.worker }, &message);

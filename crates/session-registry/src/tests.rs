@@ -1,10 +1,10 @@
 use super::*;
 use hearthdb_base::{Job, JobId, NodeId, ShardId};
 use hearthdb_protocol::data::{SessionKey, TransactionId};
-use hearthdb_protocol::region_map::{ShardRecord, Versioned};
+use hearthdb_protocol::region_map::{ShardRecord, StoreRecord, Versioned};
 use hearthdb_protocol::session_registry::ClaimStatus::{Committed, Conflict, Granted, Missing, Superseded};
 use hearthdb_protocol::session_registry::{ClaimOwner, SessionAction, SessionRequest};
-use hearthdb_protocol::topology::NodeDescriptor;
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::{ConnectionId, Environment};
 use std::collections::VecDeque;
 
@@ -311,4 +311,62 @@ fn copy_only_the_sessions_of_a_new_partition() {
         table.export_records(region.network.now).filter(|(_, record)| matches!(record, CopiedRecord::Claim(_))).count(),
         8
     );
+}
+
+/// The map lists the stores 0 to 7, which all run.
+fn build_region_with_eight_stores() -> Region {
+    hearthdb_base::cluster_version::set_thread_version(hearthdb_base::cluster_version::SUPPORTED_VERSIONS.max);
+    let mut region = Region::new();
+    (6..8).for_each(|store| region.restart_store(store));
+    let [name, region_name, zone, peer_address] = <[String; 4]>::default();
+    let node = NodeDescriptor { name, role: NodeRole::Store, region: region_name, zone, peer_address };
+    let entry = Versioned { version: 1, record: StoreRecord { node, is_decommissioned: false } };
+    region.map.stores = (0..8).map(|store| (NodeId(store), entry.clone())).collect();
+    region.advance_time(0);
+    region
+}
+
+#[test]
+fn keep_the_coverage_when_three_voters_join_after_a_skipped_map_version() {
+    let mut region = build_region_with_eight_stores();
+    let claim = build_request(build_key(0, 0), 1, 1, CLAIM);
+    [1, 2].into_iter().for_each(|store| assert_eq!(region.send_request(store, claim).status, Granted));
+    region.map.version += 1;
+    region.set_voters(0, &[0, 1, 3, 4, 5]);
+    region.advance_time(3);
+    for store in 3..6 {
+        let result = region.send_request(store, SessionRequest { action: SessionAction::Verify, ..claim });
+        assert_eq!((result.status, result.coverage_ms), (Granted, 103_000), "store={store}");
+    }
+}
+
+#[test]
+fn copy_an_abort_of_a_skipped_map_or_limit_the_coverage() {
+    type Fault = fn(&mut Region);
+    let faults: [(&str, Fault); 4] = [
+        ("none", |_| {}),
+        ("outage", |region| region.registries.retain(|node, _| node.0 < 6)),
+        ("restart", |region| (6..8).for_each(|store| region.restart_store(store))),
+        ("expiry", |region| region.advance_time(FORMER_PARTITION_RETENTION.as_secs())),
+    ];
+    for (fault_name, apply_fault) in faults {
+        let mut region = build_region_with_eight_stores();
+        let paused_registries = [1, 2, 3, 4, 5].map(|store| region.registries.remove_entry(&NodeId(store)).unwrap());
+        region.set_voters(0, &[0, 6, 7]);
+        region.advance_time(1);
+        let (abort, abort_time) = (build_request(build_key(0, 0), 1, 2, SessionAction::Abort), region.network.now);
+        (6..8).for_each(|store| assert_eq!(region.send_request(store, abort).partition, Some(0)));
+        region.set_voters(0, &[0, 1, 2]);
+        apply_fault(&mut region);
+        region.advance_time(1);
+        region.registries.extend(paused_registries);
+        region.set_voters(0, &[0, 1, 3, 4, 5]);
+        for _ in 0..6 {
+            let result = region.send_request(5, build_request(abort.id.session, 1, 1, SessionAction::Verify));
+            let covers_abort = Duration::from_millis(result.coverage_ms.into()) >= region.network.now - abort_time;
+            let expected = if fault_name == "none" { (Conflict, true) } else { (Missing, false) };
+            assert_eq!((result.status, covers_abort), expected, "fault={fault_name}");
+            region.advance_time(1);
+        }
+    }
 }
