@@ -26,6 +26,6 @@ mod subscriptions;
 mod withheld_events;
 
 pub(crate) use events::FeedEvents;
-pub(crate) use former_shards::write_former_shard;
+pub(crate) use former_shards::{list_move_ages, write_former_shard};
 pub(crate) use recorder::{EventParts, FeedRecorder};
 pub(crate) use server::FeedServer;

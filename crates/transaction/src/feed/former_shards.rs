@@ -28,11 +28,8 @@ pub(crate) fn write_former_shard(batch: &mut WriteBatch, keyspace: KeyspaceId, s
     }
 }
 
-/// Returns the other shards that may serve events of the database in `keyspace`, each with the time until which it may.
-pub(super) fn list_former_shards(
-    shard: &mut Shard<'_>,
-    keyspace: KeyspaceId,
-) -> Result<Vec<(ShardId, Instant)>, Blocked> {
+/// Returns each shard that the database in `keyspace` has left since cluster version 5, and how long ago it last did.
+pub(crate) fn list_move_ages(shard: &mut Shard<'_>, keyspace: KeyspaceId) -> Result<Vec<(ShardId, Duration)>, Blocked> {
     let moves = read_or_prefetch(&shard.context.get_snapshot(keyspace), |snapshot, mode| {
         let (range, mut rows) =
             (ScanRange { start: &KEY_PREFIX, end: &KEY_END, is_reverse: false, limit: usize::MAX }, vec![]);
@@ -44,9 +41,18 @@ pub(super) fn list_former_shards(
         };
         rows.into_iter().map(decode_row).collect::<Result<Vec<Option<(ShardId, _)>>, _>>()
     })?;
-    let (own_shard, time_ms) = (shard.context.get_shard(), shard.context.get_expiry_time_ms());
-    let former_shards = moves.into_iter().flatten().filter_map(|(source, time)| {
-        let age = Duration::from_millis(time_ms.saturating_sub(time.to_unix_ms()).max(0) as u64);
+    let time_ms = shard.context.get_expiry_time_ms();
+    let get_age = |time: CommitTime| Duration::from_millis(time_ms.saturating_sub(time.to_unix_ms()).max(0) as u64);
+    Ok(moves.into_iter().flatten().map(|(source, time)| (source, get_age(time))).collect())
+}
+
+/// Returns the other shards that may serve events of the database in `keyspace`, each with the time until which it may.
+pub(super) fn list_former_shards(
+    shard: &mut Shard<'_>,
+    keyspace: KeyspaceId,
+) -> Result<Vec<(ShardId, Instant)>, Blocked> {
+    let own_shard = shard.context.get_shard();
+    let former_shards = list_move_ages(shard, keyspace)?.into_iter().filter_map(|(source, age)| {
         let remaining = shard.resources.limits.erasure_deadline.checked_sub(age)?;
         (source != own_shard).then_some((source, shard.now + remaining))
     });

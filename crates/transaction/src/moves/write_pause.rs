@@ -7,8 +7,12 @@
 //! | For the target to store the seal | `FREEZE_TIMEOUT` later, whenever the freeze has begun |
 //! | For an adoption or for expired documents at the target | `REQUEST_DEADLINE`, from the request's first delivery |
 
+use crate::feed::list_move_ages;
+use crate::shard::Shard;
+use crate::task::Blocked;
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::DataOperation;
+use hearthdb_storage::KeyspaceId;
 use std::time::Duration;
 
 const PROMISED_WRITE_PAUSE: Duration = Duration::from_secs(3);
@@ -25,13 +29,23 @@ const DRAIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_DRAIN_COUNT: u32 = 3;
 
 /// Limits `deadline`, the end of a wait after which `operation` runs anyway, by what that has waited before
-/// `received_at`. A request that an outage has held beyond the promise gains nothing from a shorter wait.
-pub(crate) fn limit_optional_wait(deadline: Instant, operation: &DataOperation, received_at: Instant) -> Instant {
+/// `received_at`, if the database in `keyspace` has just moved. A request that only an outage has held, or that one has
+/// held beyond the promise, gains nothing from a shorter wait.
+pub(crate) fn limit_optional_wait(
+    shard: &mut Shard<'_>,
+    keyspace: KeyspaceId,
+    deadline: Instant,
+    operation: &DataOperation,
+    received_at: Instant,
+) -> Result<Instant, Blocked> {
     let earlier_wait = operation.get_earlier_wait();
-    if earlier_wait.is_zero() || earlier_wait >= PROMISED_WRITE_PAUSE {
-        return deadline;
+    let limit = received_at + REQUEST_DEADLINE.saturating_sub(earlier_wait).max(MIN_OPTIONAL_WAIT);
+    if earlier_wait.is_zero() || earlier_wait >= PROMISED_WRITE_PAUSE || deadline <= limit {
+        return Ok(deadline);
     }
-    deadline.min(received_at + REQUEST_DEADLINE.saturating_sub(earlier_wait).max(MIN_OPTIONAL_WAIT))
+    let max_age = PROMISED_WRITE_PAUSE + (shard.now - received_at);
+    let has_moved = list_move_ages(shard, keyspace)?.iter().any(|(_, age)| *age < max_age);
+    Ok(if has_moved { limit } else { deadline })
 }
 
 /// Decides when an attempt may start to hold writes.

@@ -299,7 +299,13 @@ impl ServingCopy {
     ) -> Result<bool, Blocked> {
         let is_required = match self.wait_for_adoption(shard, hint) {
             Err(Blocked::WaitUntil(deadline)) => {
-                match limit_optional_wait(deadline, operation, progress.timer.received_at) {
+                match limit_optional_wait(
+                    shard,
+                    self.identity.keyspace,
+                    deadline,
+                    operation,
+                    progress.timer.received_at,
+                )? {
                     deadline if shard.now < deadline => return Err(Blocked::WaitUntil(deadline)),
                     _ => false,
                 }

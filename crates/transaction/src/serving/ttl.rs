@@ -178,12 +178,16 @@ impl ServingCopy {
             return Ok(None);
         }
         let now_ms = shard.context.get_expiry_time_ms();
-        let wait = progress.expiry_wait.get_or_insert(ExpiryWait {
-            arrival_time_ms: now_ms,
-            applied_step_count: expiry.applied_step_count,
-            deadline: limit_optional_wait(shard.now + MAX_EXPIRY_WAIT, operation, progress.timer.received_at),
-            awaited_change: None,
-        });
+        let (keyspace, received_at) = (self.identity.keyspace, progress.timer.received_at);
+        let wait = match &mut progress.expiry_wait {
+            Some(wait) => wait,
+            wait @ None => wait.insert(ExpiryWait {
+                arrival_time_ms: now_ms,
+                applied_step_count: expiry.applied_step_count,
+                deadline: limit_optional_wait(shard, keyspace, shard.now + MAX_EXPIRY_WAIT, operation, received_at)?,
+                awaited_change: None,
+            }),
+        };
         wait.arrival_time_ms = wait.arrival_time_ms.min(now_ms);
         let is_due = expiry.forecast.as_ref().is_none_or(|forecast| forecast.is_due(wait.arrival_time_ms));
         let has_covering_step =

@@ -186,27 +186,3 @@ fn report_a_remaining_duplicate_value_again_after_compact() {
     attempt_adoption(shard);
     assert_eq!(find_secret(shard), (true, true));
 }
-
-#[test]
-fn deduct_the_wait_for_a_move_from_the_wait_for_an_adoption() {
-    for (earlier_wait_ms, expected_wait_ms) in [(0, 1000), (1500, 1000), (2200, 300), (2900, 100), (5000, 1000)] {
-        let (shard, session) = (&mut create_habits(Limits::default(), 10_000), &mut Session::new(1));
-        let build_hint = |version, collections: Document| SchemaHint {
-            version,
-            collections: Some(collections.to_vec().unwrap().into()),
-            ..SchemaHint::default()
-        };
-        shard.run_operation(session.build_write(&build_increment(0), build_hint(1, doc! {"habits": {}})));
-        let mut read = build_read(&build_find(doc! {"_id": 0}));
-        let collections = doc! {"habits": {"indexes": [{"key": {"title": 1}, "name": "by_title"}]}};
-        *read.get_schema_hint_mut().unwrap() = build_hint(2, collections);
-        read.add_wait(Duration::from_millis(earlier_wait_ms));
-        let (start_time, caller) = (shard.context.now, shard.send_operation(read));
-        // The job that builds the index never runs.
-        while shard.get_response(caller).is_none() {
-            shard.context.now = shard.context.now + Duration::from_millis(1);
-            shard.service.handle_timer(&mut shard.context);
-        }
-        assert_eq!((shard.context.now - start_time).as_millis(), expected_wait_ms, "earlier_wait_ms={earlier_wait_ms}");
-    }
-}

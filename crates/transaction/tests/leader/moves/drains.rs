@@ -3,8 +3,8 @@
 use super::{deliver_response, start_move, transfer_until_prepared};
 use crate::harness::TestShard;
 use crate::session::*;
-use bson::doc;
-use hearthdb_protocol::data::DataResponse;
+use bson::{Document, doc};
+use hearthdb_protocol::data::{DataResponse, SchemaHint};
 use hearthdb_protocol::lifecycle::LifecycleResponse;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{CallId, Request, Response};
@@ -178,5 +178,36 @@ fn start_no_pause_while_a_throttled_store_holds_a_write() {
         assert_eq!(source.get_response(write).is_some(), is_write_applied, "throttled_ms={throttled_ms}");
         finish_move(source, target);
         assert_eq!(read_count(target, 0), i32::from(is_write_applied));
+    }
+}
+
+#[test]
+fn deduct_the_wait_for_a_move_from_the_wait_for_an_adoption() {
+    // The time since the move, the request's earlier wait, and its expected wait.
+    let cases = [(0, 0, 1000), (0, 1500, 1000), (0, 2200, 300), (1000, 2900, 100), (0, 5000, 1000), (5000, 2200, 1000)];
+    for (move_age_ms, earlier_wait_ms, expected_wait_ms) in cases {
+        let (source, session) = (&mut create_habits(Limits::default(), 10_000), &mut Session::new(1));
+        let shard = &mut TestShard::new(2, Limits::default());
+        let build_hint = |version, collections: Document| SchemaHint {
+            version,
+            collections: Some(collections.to_vec().unwrap().into()),
+            ..SchemaHint::default()
+        };
+        start_move(source, shard, 1);
+        finish_move(source, shard);
+        shard.run_operation(session.build_write(&build_increment(0), build_hint(1, doc! {"habits": {}})));
+        shard.advance_time(Duration::from_millis(move_age_ms));
+        let mut read = build_read(&build_find(doc! {"_id": 0}));
+        let collections = doc! {"habits": {"indexes": [{"key": {"title": 1}, "name": "by_title"}]}};
+        *read.get_schema_hint_mut().unwrap() = build_hint(2, collections);
+        read.add_wait(Duration::from_millis(earlier_wait_ms));
+        let (start_time, caller) = (shard.context.now, shard.send_operation(read));
+        // The job that builds the index never runs.
+        while shard.get_response(caller).is_none() {
+            shard.context.now = shard.context.now + Duration::from_millis(1);
+            shard.service.handle_timer(&mut shard.context);
+        }
+        let wait_ms = (shard.context.now - start_time).as_millis();
+        assert_eq!(wait_ms, expected_wait_ms, "move_age_ms={move_age_ms} earlier_wait_ms={earlier_wait_ms}");
     }
 }
