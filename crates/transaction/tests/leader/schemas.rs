@@ -7,7 +7,6 @@ use hearthdb_protocol::data::{DataOperation, DataResponse, SchemaHint};
 use hearthdb_protocol::lifecycle::{DatabaseStatus, LifecycleOperation, LifecycleResponse};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::Response;
-use hearthdb_protocol::service::ShardService;
 use std::time::Duration;
 
 fn write_with_unique_title(shard: &mut TestShard, session: &mut Session, command: &Document) -> Option<i32> {
