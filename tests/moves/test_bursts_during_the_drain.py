@@ -1,0 +1,60 @@
+"""Checks a move over a link that needs longer for one burst of writes than the freeze may last."""
+
+import os
+
+import pytest
+from pymongo import ReplaceOne
+
+from faults.disk_faults import ManagedNode, RateLimitedLink, wait_until_ready
+from faults.network import PROXY_PORT_OFFSET
+from harness import REGIONS, Cluster, assert_promise, require_condition
+from loops import run_loops
+from outcomes import capture_status
+
+SOURCE_REGION, TARGET_REGION = REGIONS[:2]
+LINK_BYTES_PER_SECOND = 4e6
+DOCUMENT_BYTES, BURST_DOCUMENT_COUNT = 100_000, 80
+# The link needs 2 s for a burst, so the next one arrives during a drain that starts when the link falls idle.
+BURST_INTERVAL_S = 3
+
+
+def limit_link_to_target(cluster: Cluster) -> None:
+    link, arguments = RateLimitedLink(LINK_BYTES_PER_SECOND), []
+    for store in (ManagedNode(cluster, node.name) for node in cluster.list_nodes("store", TARGET_REGION)):
+        link.forward_port(cluster, store.port + PROXY_PORT_OFFSET, store.port)
+        arguments.append(f"--set=peer_addresses.{store.name}=127.0.0.1:{store.port + PROXY_PORT_OFFSET}")
+    stores = [ManagedNode(cluster, node.name) for node in cluster.list_nodes("store", SOURCE_REGION)]
+    for store in stores:
+        store.kill()
+    for store in stores:
+        store.start(*arguments)
+    require_condition(wait_until_ready(stores), "the source's stores have restarted")
+
+
+@pytest.mark.slow
+@pytest.mark.cluster_settings(region_count=2)
+@pytest.mark.parametrize("has_open_transaction", [True, False], ids=["trigger", "control"])
+def test_move_beside_bursts_and_an_open_transaction(small_cluster: Cluster, has_open_transaction: bool) -> None:
+    """A move succeeds if the database's writes need two thirds of the link, and a transaction that has written is open.
+
+    Control: no transaction is open, so the move does not drain.
+    """
+    limit_link_to_target(small_cluster)
+    database = small_cluster.create_named_database()
+    database.drafts.insert_one({})
+    database.entries.insert_many({"body": os.urandom(DOCUMENT_BYTES)} for _ in range(20))
+    bodies: list[bytes] = []
+
+    def write_burst() -> None:
+        bodies[:] = (os.urandom(DOCUMENT_BYTES) for _ in range(BURST_DOCUMENT_COUNT))
+        database.attachments.bulk_write(
+            [ReplaceOne({"_id": index}, {"body": body}, upsert=True) for index, body in enumerate(bodies)]
+        )
+
+    with database.client.start_session() as session, run_loops([write_burst], BURST_INTERVAL_S):
+        if has_open_transaction:
+            session.start_transaction()
+            database.drafts.insert_one({}, session=session)
+        status = capture_status(database.client.admin.command, "moveDatabase", database.name, toRegion=TARGET_REGION)
+    assert_promise(status == "ok", f"the move failed with {status}")
+    assert [document["body"] for document in database.attachments.find().sort("_id")] == bodies
