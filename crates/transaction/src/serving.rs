@@ -70,6 +70,8 @@ pub(crate) struct ServingCopy {
     captured_changes: Option<CapturedChanges>,
     /// While present, new transactions wait for a move.
     drain_deadline: Option<Instant>,
+    /// Whether the writes outside transactions wait for that drain too.
+    does_drain_hold_writes: bool,
     /// Whether the latest move attempt stays within the region.
     pub is_rebalancing: bool,
     is_frozen: bool,
@@ -147,6 +149,7 @@ impl ServingCopy {
             unapplied_step: None,
             captured_changes: None,
             drain_deadline: None,
+            does_drain_hold_writes: false,
             is_rebalancing: false,
             is_frozen: false,
             is_dropping: false,

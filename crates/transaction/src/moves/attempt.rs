@@ -174,6 +174,7 @@ impl Attempt {
         target: ShardId,
         queue_position: QueuePosition,
         has_snapshot_priority: bool,
+        pause_schedule: PauseSchedule,
     ) -> Self {
         // The response is ignored. The call opens the connection that the seal will use, before writes are frozen.
         start_probe(shard, target);
@@ -202,7 +203,7 @@ impl Attempt {
             checksum: 0,
             failure: None,
             link_check: LinkCheck::default(),
-            pause_schedule: PauseSchedule::default(),
+            pause_schedule,
             _count: accounts.attempts.add_charge(1),
             accounts,
         }
@@ -326,7 +327,7 @@ impl Attempt {
                     // The response to its probe advances the attempt.
                 } else if (is_draining
                     || self.pause_schedule.try_start_pause(scheduler.find_oldest_held_write(), shard.now))
-                    && copy.try_drain_for_move(shard.now)
+                    && copy.try_drain_for_move(self.pause_schedule.must_hold_writes(), shard.now)
                 {
                     self.send_seal(shard, copy);
                 } else if change_bytes > PART_BYTES {

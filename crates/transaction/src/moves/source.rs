@@ -3,6 +3,7 @@
 use super::attempt::{Attempt, AttemptFailure, AttemptStatus, ExportResult};
 use super::full_replication::{FullReplication, ReplicationStatus};
 use super::queue::QueuePosition;
+use super::write_pause::PauseSchedule;
 use crate::commit_clock::CEILING_LEAD_MS;
 use crate::serving::MAX_REVOCATION_COUNT;
 use crate::shard::{Shard, Validity};
@@ -281,6 +282,7 @@ impl Database {
                     outgoing.target,
                     position,
                     outgoing.revocation_count > 0,
+                    PauseSchedule::new(outgoing.lagging_attempt_count > 0),
                 ))
             }
         };

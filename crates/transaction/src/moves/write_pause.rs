@@ -55,9 +55,21 @@ pub(super) struct PauseSchedule {
     deferred_at: Option<Instant>,
     next_drain_at: Instant,
     abandoned_drain_count: u32,
+    /// An earlier attempt of the move has not kept up with the database's writes.
+    has_lagged: bool,
 }
 
 impl PauseSchedule {
+    pub fn new(has_lagged: bool) -> Self {
+        Self { has_lagged, ..Self::default() }
+    }
+
+    /// Returns whether a drain must also hold the writes outside transactions. It starts when the link falls idle, so
+    /// periodic bursts would fall into every drain, and leave more than the link carries during the freeze.
+    pub fn must_hold_writes(&self) -> bool {
+        self.has_lagged || self.abandoned_drain_count > 0
+    }
+
     /// `held_since` is the arrival of the database's oldest waiting write.
     pub fn try_start_pause(&mut self, held_since: Option<Instant>, now: Instant) -> bool {
         let has_held_write = held_since.is_some_and(|time| now - time > MAX_EARLIER_WAIT);

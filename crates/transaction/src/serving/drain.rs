@@ -18,8 +18,10 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const REBALANCING_DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl ServingCopy {
-    /// Returns whether a move may freeze writes. Otherwise it starts a drain, unless one is running.
-    pub fn try_drain_for_move(&mut self, now: Instant) -> bool {
+    /// Returns whether a move may freeze writes. Otherwise it starts a drain, unless one is running. With
+    /// `holds_writes`, that also holds the writes outside transactions.
+    pub fn try_drain_for_move(&mut self, holds_writes: bool, now: Instant) -> bool {
+        self.does_drain_hold_writes = holds_writes;
         if self.is_rebalancing {
             if self.has_snapshots() {
                 let started_at = self.transactions.values().map(|open| open.started_at).min().unwrap_or(now);
@@ -69,7 +71,12 @@ impl ServingCopy {
 
     /// Blocks new work that the move or the leader transfer would lose, or would have to wait for.
     pub(super) fn wait_for_transfer(&self, shard: &Shard<'_>, operation: &DataOperation) -> Result<(), Blocked> {
-        let awaits_drain = self.drain_deadline.is_some() && matches!(operation, DataOperation::Begin { .. });
+        let awaits_drain = self.drain_deadline.is_some()
+            && match operation {
+                DataOperation::Begin { .. } => true,
+                DataOperation::Write { .. } => self.does_drain_hold_writes,
+                _ => false,
+            };
         if self.is_frozen || shard.state.is_draining || awaits_drain { Err(Blocked::Wait) } else { Ok(()) }
     }
 }

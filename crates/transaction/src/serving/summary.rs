@@ -60,6 +60,7 @@ impl ServingCopy {
         let Self {
             identity: _,
             is_rebalancing: _,
+            does_drain_hold_writes: _,
             size: _,
             outcomes: _,
             // Its head matters only to an older snapshot.

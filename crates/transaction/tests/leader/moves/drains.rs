@@ -156,9 +156,11 @@ fn drain_again_after_a_round_that_outlasts_the_drain() {
     let (probe, _) = source.context.calls.pop_front().unwrap();
     deliver_response(source, (probe, Response::Lifecycle(LifecycleResponse::NotHere)));
     source.advance_time(Duration::from_millis(1990));
+    let write = source.send_operation(Session::new(4).build_write(&build_increment(0), Default::default()));
     assert_eq!(session.commit_transaction(source), None);
     source.advance_time(Duration::from_millis(20));
     finish_move(source, target);
+    assert!(matches!(source.get_response(write), Some(DataResponse::Moved(_))), "the second drain holds every write");
     assert_eq!(read_count(target, 1), 1);
 }
 
