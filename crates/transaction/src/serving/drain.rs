@@ -8,6 +8,7 @@
 use super::{ServingCopy, Transaction};
 use crate::shard::Shard;
 use crate::task::Blocked;
+use crate::wait_check::WaitCause;
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::DataOperation;
 use std::time::Duration;
@@ -77,6 +78,6 @@ impl ServingCopy {
                 DataOperation::Write { .. } => self.does_drain_hold_writes,
                 _ => false,
             };
-        if self.is_frozen || shard.state.is_draining || awaits_drain { Err(Blocked::Wait) } else { Ok(()) }
+        shard.wait_while(WaitCause::Transfer, self.is_frozen || shard.state.is_draining || awaits_drain)
     }
 }
