@@ -7,4 +7,4 @@
   If too much remains, as after a large commit, it releases the transactions, and later drains again for the whole second. No check of the link runs during a drain.
 - **Not chosen.** Holding the transactions until the round is confirmed has no bound on a slow link.
 - **Tests.** `test_short_mapper_transactions_beside_a_slow_one`, `freeze_at_the_end_of_the_drain_behind_an_unconfirmed_round` and `drain_again_after_a_round_that_outlasts_the_drain`.
-- **Cost.** An attempt can drain three times, with at least 1 s between.
+- **Cost.** A move can drain [twice](move-fails-beside-bursts-of-writes.md), with at least 1 s between.

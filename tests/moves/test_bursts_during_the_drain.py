@@ -1,9 +1,11 @@
 """Checks a move over a link that needs longer for one burst of writes than the freeze may last."""
 
 import os
+import time
 
 import pytest
 from pymongo import ReplaceOne
+from pymongo.client_session import ClientSession
 
 from faults.disk_faults import ManagedNode, RateLimitedLink, wait_until_ready
 from faults.network import PROXY_PORT_OFFSET
@@ -33,11 +35,17 @@ def limit_link_to_target(cluster: Cluster) -> None:
 
 @pytest.mark.slow
 @pytest.mark.cluster_settings(region_count=2)
-@pytest.mark.parametrize("has_open_transaction", [True, False], ids=["trigger", "control"])
-def test_move_beside_bursts_and_an_open_transaction(small_cluster: Cluster, has_open_transaction: bool) -> None:
+@pytest.mark.parametrize(
+    ("has_slow_transaction", "commit_delay_s"),
+    [(True, None), (True, 1), (False, None)],
+    ids=["trigger", "transactions", "control"],
+)
+def test_move_beside_bursts_and_an_open_transaction(
+    small_cluster: Cluster, has_slow_transaction: bool, commit_delay_s: float | None
+) -> None:
     """A move succeeds if the database's writes need two thirds of the link, and a transaction that has written is open.
 
-    Control: no transaction is open, so the move does not drain.
+    With `commit_delay_s`, each burst is a transaction. Control: no transaction is open, so the move does not drain.
     """
     limit_link_to_target(small_cluster)
     database = small_cluster.create_named_database()
@@ -45,16 +53,24 @@ def test_move_beside_bursts_and_an_open_transaction(small_cluster: Cluster, has_
     database.entries.insert_many({"body": os.urandom(DOCUMENT_BYTES)} for _ in range(20))
     bodies: list[bytes] = []
 
-    def write_burst() -> None:
+    def replace_attachments(session: ClientSession | None) -> None:
         bodies[:] = (os.urandom(DOCUMENT_BYTES) for _ in range(BURST_DOCUMENT_COUNT))
-        database.attachments.bulk_write(
-            [ReplaceOne({"_id": index}, {"body": body}, upsert=True) for index, body in enumerate(bodies)]
-        )
+        requests = [ReplaceOne({"_id": index}, {"body": body}, upsert=True) for index, body in enumerate(bodies)]
+        database.attachments.bulk_write(requests, session=session)
+        time.sleep(commit_delay_s or 0)
 
-    with database.client.start_session() as session, run_loops([write_burst], BURST_INTERVAL_S):
-        if has_open_transaction:
-            session.start_transaction()
-            database.drafts.insert_one({}, session=session)
+    def write_burst() -> None:
+        if commit_delay_s is None:
+            replace_attachments(None)
+        else:
+            with database.client.start_session() as session:
+                session.with_transaction(replace_attachments)
+
+    interval_s = BURST_INTERVAL_S - (commit_delay_s or 0)
+    with database.client.start_session() as slow_session, run_loops([write_burst], interval_s):
+        if has_slow_transaction:
+            slow_session.start_transaction()
+            database.drafts.insert_one({}, session=slow_session)
         status = capture_status(database.client.admin.command, "moveDatabase", database.name, toRegion=TARGET_REGION)
     assert_promise(status == "ok", f"the move failed with {status}")
     assert [document["body"] for document in database.attachments.find().sort("_id")] == bodies

@@ -174,7 +174,7 @@ impl Attempt {
         target: ShardId,
         queue_position: QueuePosition,
         has_snapshot_priority: bool,
-        pause_schedule: PauseSchedule,
+        failed_drain_count: u32,
     ) -> Self {
         // The response is ignored. The call opens the connection that the seal will use, before writes are frozen.
         start_probe(shard, target);
@@ -203,10 +203,14 @@ impl Attempt {
             checksum: 0,
             failure: None,
             link_check: LinkCheck::default(),
-            pause_schedule,
+            pause_schedule: PauseSchedule::new(failed_drain_count),
             _count: accounts.attempts.add_charge(1),
             accounts,
         }
+    }
+
+    pub fn get_failed_drain_count(&self) -> u32 {
+        self.pause_schedule.get_failed_drain_count()
     }
 
     pub fn is_frozen(&self) -> bool {
@@ -302,11 +306,10 @@ impl Attempt {
             Phase::Changes { .. } if copy.get_drain_deadline().is_some_and(|deadline| shard.now >= deadline) => {
                 if self.can_seal_behind_parts(copy, shard.now) {
                     self.send_seal(shard, copy);
-                } else if self.pause_schedule.record_abandoned_drain(shard.now) {
+                } else {
+                    self.pause_schedule.record_failed_drain(shard.now);
                     copy.end_drain();
                     deadline = Some(shard.now + DRAIN_POLL_INTERVAL);
-                } else {
-                    return Err(AttemptFailure::NoConvergence);
                 }
             }
             Phase::Changes { .. } if !self.unconfirmed_parts.is_empty() => {}
@@ -327,7 +330,8 @@ impl Attempt {
                     // The response to its probe advances the attempt.
                 } else if (is_draining
                     || self.pause_schedule.try_start_pause(scheduler.find_oldest_held_write(), shard.now))
-                    && copy.try_drain_for_move(self.pause_schedule.must_hold_writes(), shard.now)
+                    && ((self.pause_schedule.must_skip_drain() && !copy.is_rebalancing)
+                        || copy.try_drain_for_move(self.pause_schedule.must_hold_writes(), shard.now))
                 {
                     self.send_seal(shard, copy);
                 } else if change_bytes > PART_BYTES {
@@ -338,6 +342,9 @@ impl Attempt {
             }
             Phase::Frozen { .. } if self.unconfirmed_parts.is_empty() => return Ok(AttemptStatus::Prepared),
             Phase::Frozen { deadline } if shard.now >= *deadline => {
+                if copy.get_drain_deadline().is_some() {
+                    self.pause_schedule.record_failed_drain(shard.now);
+                }
                 return Err(AttemptFailure::FreezeTimeout);
             }
             Phase::Frozen { .. } => {}

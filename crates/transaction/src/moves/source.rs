@@ -3,7 +3,6 @@
 use super::attempt::{Attempt, AttemptFailure, AttemptStatus, ExportResult};
 use super::full_replication::{FullReplication, ReplicationStatus};
 use super::queue::QueuePosition;
-use super::write_pause::PauseSchedule;
 use crate::commit_clock::CEILING_LEAD_MS;
 use crate::serving::MAX_REVOCATION_COUNT;
 use crate::shard::{Shard, Validity};
@@ -60,6 +59,8 @@ pub(crate) struct OutgoingMove {
     backoff: Duration,
     started_at: Instant,
     lagging_attempt_count: u32,
+    /// Of the attempts that have ended. See `PauseSchedule`.
+    failed_drain_count: u32,
     /// The attempts that have lost their snapshot.
     revocation_count: u8,
     last_failure: Option<String>,
@@ -162,6 +163,7 @@ impl Database {
                 backoff: MIN_BACKOFF,
                 started_at: shard.now,
                 lagging_attempt_count: 0,
+                failed_drain_count: 0,
                 revocation_count: 0,
                 last_failure: None,
                 blocking_error: None,
@@ -282,7 +284,7 @@ impl Database {
                     outgoing.target,
                     position,
                     outgoing.revocation_count > 0,
-                    PauseSchedule::new(outgoing.lagging_attempt_count > 0),
+                    outgoing.failed_drain_count,
                 ))
             }
         };
@@ -298,6 +300,7 @@ impl Database {
             Err(failure) => {
                 tracing::debug!(database = shard.database.0, %failure, "move attempt failed");
                 shard.resources.failed_move_attempts.increment(1);
+                outgoing.failed_drain_count = attempt.get_failed_drain_count();
                 outgoing.record_failure(&failure, shard.now);
                 outgoing.attempt_bound = allocate_attempt_id(shard, outgoing.move_id);
                 self.abandon_attempt(shard);

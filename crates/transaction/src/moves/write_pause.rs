@@ -24,9 +24,9 @@ const MIN_OPTIONAL_WAIT: Duration = Duration::from_millis(100);
 const MAX_EARLIER_WAIT: Duration = Duration::from_millis(250);
 /// A database whose writes are always held moves after this long, which may be what relieves it.
 const MAX_DEFERRAL: Duration = Duration::from_secs(3);
-/// Transactions start for at least this long between two drains of an attempt.
+/// Transactions start for at least this long between two pauses of an attempt.
 const DRAIN_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_DRAIN_COUNT: u32 = 3;
+const MAX_DRAIN_COUNT: u32 = 2;
 
 /// Limits `deadline`, the end of a wait after which `operation` runs anyway, by what that has waited before
 /// `received_at`, if the database in `keyspace` has just moved. A request that only an outage has held, or that one has
@@ -48,26 +48,36 @@ pub(crate) fn limit_optional_wait(
     Ok(if has_moved { limit } else { deadline })
 }
 
-/// Decides when an attempt may start to hold writes.
+/// Decides when an attempt may start to hold writes, and which.
+///
+/// A drain starts when the link falls idle, so periodic bursts can fall into every drain, and leave more than the link
+/// carries during the freeze. The second drain of a move therefore holds more writes, and there is no third.
 #[derive(Default)]
 pub(super) struct PauseSchedule {
     /// When a held write first deferred the next pause.
     deferred_at: Option<Instant>,
     next_drain_at: Instant,
-    abandoned_drain_count: u32,
-    /// An earlier attempt of the move has not kept up with the database's writes.
-    has_lagged: bool,
+    /// The drains of the move that were abandoned, or whose freeze has timed out.
+    failed_drain_count: u32,
 }
 
 impl PauseSchedule {
-    pub fn new(has_lagged: bool) -> Self {
-        Self { has_lagged, ..Self::default() }
+    pub fn new(failed_drain_count: u32) -> Self {
+        Self { failed_drain_count, ..Self::default() }
     }
 
-    /// Returns whether a drain must also hold the writes outside transactions. It starts when the link falls idle, so
-    /// periodic bursts would fall into every drain, and leave more than the link carries during the freeze.
+    pub fn get_failed_drain_count(&self) -> u32 {
+        self.failed_drain_count
+    }
+
+    /// Returns whether a drain must also hold the writes outside transactions.
     pub fn must_hold_writes(&self) -> bool {
-        self.has_lagged || self.abandoned_drain_count > 0
+        self.failed_drain_count > 0
+    }
+
+    /// Returns whether writes freeze without a wait for the open transactions, whose commits the link cannot carry.
+    pub fn must_skip_drain(&self) -> bool {
+        self.failed_drain_count >= MAX_DRAIN_COUNT
     }
 
     /// `held_since` is the arrival of the database's oldest waiting write.
@@ -76,10 +86,8 @@ impl PauseSchedule {
         now >= self.next_drain_at && (!has_held_write || now - *self.deferred_at.get_or_insert(now) >= MAX_DEFERRAL)
     }
 
-    /// Records a drain that has ended without a freeze. Returns whether another may follow.
-    pub fn record_abandoned_drain(&mut self, now: Instant) -> bool {
+    pub fn record_failed_drain(&mut self, now: Instant) {
         (self.deferred_at, self.next_drain_at) = (None, now + DRAIN_INTERVAL);
-        self.abandoned_drain_count += 1;
-        self.abandoned_drain_count < MAX_DRAIN_COUNT
+        self.failed_drain_count += 1;
     }
 }

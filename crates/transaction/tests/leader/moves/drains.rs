@@ -165,6 +165,28 @@ fn drain_again_after_a_round_that_outlasts_the_drain() {
 }
 
 #[test]
+fn freeze_without_a_drain_after_two_drains_whose_freeze_has_timed_out() {
+    let (source, target) = &mut start_move_beside_writer(&mut Session::new(1));
+    for (backoff_ms, is_drain_expected) in [(500, true), (1000, false)] {
+        source.advance_time(Duration::from_millis(1002));
+        assert!(has_seal(&take_transfers(source)));
+        source.advance_time(Duration::from_millis(1002));
+        source.advance_time(Duration::from_millis(backoff_ms));
+        start_move(source, target, 1);
+        let transfers = take_transfers(source);
+        deliver_transfers(source, target, transfers);
+        let is_sealed = source
+            .context
+            .calls
+            .iter()
+            .any(|(_, request)| matches!(request, Request::Transfer(transfer) if transfer.part.seal.is_some()));
+        assert_eq!(is_sealed, !is_drain_expected);
+    }
+    finish_move(source, target);
+    assert_eq!(read_count(target, 0), 0);
+}
+
+#[test]
 fn start_no_pause_while_a_throttled_store_holds_a_write() {
     for (throttled_ms, is_write_applied) in [(2900, true), (3100, false)] {
         let (source, target) = (&mut create_habits(Limits::default(), 1), &mut TestShard::new(2, Limits::default()));
