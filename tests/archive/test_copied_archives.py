@@ -3,9 +3,10 @@
 import shutil
 from pathlib import Path
 
+import pytest
+
 from archives import FAST_UPLOADS, list_objects
 from harness import assert_promise, run_cluster, wait_until
-from markers import with_trigger
 from scenarios.archived_regions import (
     HOME,
     NEAR_REGIONS,
@@ -17,9 +18,9 @@ from scenarios.archived_regions import (
 )
 
 
-@with_trigger
-def test_copy_keeps_a_database_that_has_moved_since(tmp_path: Path, is_triggered: bool) -> None:
-    """The control deletes the original archives. Only the archive names the second region."""
+@pytest.mark.parametrize("case", ["trigger", "continued", "control"])
+def test_copy_keeps_a_database_that_has_moved_since(tmp_path: Path, case: str) -> None:
+    """The target may first continue the copy. The control deletes the originals. Only they name the second region."""
     archive, regions = ArchiveDirectory(tmp_path), [HOME, OTHER_REGION]
     with run_cluster(regions, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
         for region in regions:
@@ -41,9 +42,14 @@ def test_copy_keeps_a_database_that_has_moved_since(tmp_path: Path, is_triggered
         source.client.later.entries.insert_one({})
         flush_archives(source)
         key_path = Path(shutil.copy(source.directory / "archive.key", tmp_path))
-    if not is_triggered:
+    if case == "control":
         shutil.rmtree(archive.objects)
-    with run_cluster([HOME], SMALL_CLUSTER) as target:
+    with run_cluster([HOME], [*SMALL_CLUSTER, *FAST_UPLOADS, "--set", f"archive.key_file={key_path}"]) as target:
+        if case == "continued":
+            options = {"url": f"file://{tmp_path}/copy", "takeOver": True, "retentionSeconds": 3600}
+            target.client.admin.command("configureRegion", HOME, archive=options)
+            wait_until(lambda: len(list_objects(tmp_path / "copy", "schemas")) >= 3, "the target has listed the copy")
+            flush_archives(target)
         for region in regions[::-1]:
             exit_status, output = run_region_restore(
                 target, f"file://{tmp_path}/copy", key_path, region, "--to-region", HOME

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from pymongo.errors import OperationFailure
 
-from archives import BUCKET, list_shard_states, mark_time, restore_copy, run_s3_server, wait_for_archive
+from archives import BUCKET, list_objects, list_shard_states, mark_time, restore_copy, run_s3_server, wait_for_archive
 from harness import (
     REGIONS,
     assert_promise,
@@ -19,7 +19,7 @@ from harness import (
 )
 from markers import with_trigger
 from outcomes import capture_status
-from scenarios.archived_regions import HOME, NEAR_REGIONS, OTHER_REGION, UPLOAD_DELAY_S, ArchiveDirectory
+from scenarios.archived_regions import HOME, NEAR_REGIONS, OTHER_REGION, SMALL_CLUSTER, UPLOAD_DELAY_S, ArchiveDirectory
 
 
 @pytest.mark.slow
@@ -47,6 +47,36 @@ def test_restore_the_times_after_a_move_during_an_outage(tmp_path: Path, is_trig
         except OperationFailure as error:
             outcome = (error.code, (error.details or {})["errmsg"])
         assert_promise(outcome == ["after_move", "before_move"], f"the restore to 15 s after the move gave {outcome}")
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A failover during an archive's outage loses the first copies of the arrived databases")
+@with_trigger
+def test_restore_the_times_after_a_move_and_a_failover_during_an_outage(tmp_path: Path, is_triggered: bool) -> None:
+    """The target's stores restart one at a time, 15 s after the move. In the control, the move precedes the outage."""
+    with run_cluster([HOME, OTHER_REGION], NEAR_REGIONS) as cluster:
+        archives = {region: ArchiveDirectory(tmp_path, region) for region in cluster.regions}
+        for region, archive in archives.items():
+            archive.configure_region(cluster, region)
+        database, admin = cluster.create_named_database(), cluster.client.admin
+        if not is_triggered:
+            admin.command("moveDatabase", database.name, toRegion=OTHER_REGION)
+        wait_for_archive(database, mark_time())
+        with archives[OTHER_REGION].run_outage(cluster):
+            admin.command("moveDatabase", database.name, toRegion=OTHER_REGION)
+            database.entries.insert_one({"_id": 1})
+            time.sleep(15)
+            for store in cluster.list_nodes("store", OTHER_REGION):
+                cluster.restart_node(store.name)
+                cluster.wait_for_replicas(OTHER_REGION)
+            at_time = mark_time()
+            database.entries.delete_many({})
+        wait_for_archive(database, mark_time())
+        try:
+            outcome: object = restore_copy(database, at_time).entries.distinct("_id")
+        except OperationFailure as error:
+            outcome = (error.code, (error.details or {})["errmsg"])
+        assert_promise(outcome == [1], f"the restore gave {outcome}")
 
 
 @pytest.mark.slow
@@ -90,6 +120,55 @@ def test_uploads_continue_while_the_directory_of_another_region_hangs(tmp_path: 
         home_paths = set(archives[HOME].objects.rglob("*.key"))
         admin.command("createDatabases", [f"new_{index}" for index in range(50)], region=HOME)
         wait_until(lambda: len(set(archives[HOME].objects.rglob("*.key")) - home_paths) == 50, "all keys are uploaded")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("shard_count", [6, 120])
+def test_new_archive_replaces_a_hanging_directory(tmp_path: Path, shard_count: int) -> None:
+    """Images and users wait for a manifest that is a FIFO. 120 shards have more such uploads than a store has threads."""
+    with run_cluster([HOME, OTHER_REGION], [*NEAR_REGIONS, "--store-threads", 1]) as cluster:
+        cluster.cleanup.callback(cluster.kill_running_nodes)
+        hanging_archive, new_archive = (ArchiveDirectory(tmp_path, name) for name in ("hanging", "new"))
+        admin, names = cluster.client.admin, [f"user_{index}" for index in range(2 * shard_count)]
+        cluster.run_cli("configure-region", HOME, "--min-shards", shard_count)
+        hanging_archive.configure_region(cluster)
+        wait_until(lambda: len(list_objects(hanging_archive.objects, "head")) >= shard_count, "every shard uploads")
+        admin.command("createDatabases", names, region=OTHER_REGION)
+        os.mkfifo(tmp_path / "fifo")
+        (tmp_path / "fifo").replace(hanging_archive.objects / HOME / "manifest")
+        cluster.create_user("ada", "read", "user_0")
+        for name in names:
+            admin.command("moveDatabase", name, toRegion=HOME)
+        time.sleep(UPLOAD_DELAY_S)
+        new_archive.configure_region(cluster)
+
+        def has_all_copies() -> bool:
+            image_count = len(list_objects(new_archive.objects, "*.base-*"))
+            return image_count == len(names) and bool(list_objects(new_archive.objects, "catalog"))
+
+        assert_promise(poll_until(has_all_copies, 90), "the new archive lacks databases or the users")
+
+
+@pytest.mark.slow
+@with_trigger
+def test_restores_continue_after_erasures_in_a_hanging_former_directory(tmp_path: Path, is_triggered: bool) -> None:
+    """The former archive's manifest is a FIFO, for which more erasures wait than the stores have threads."""
+    with run_cluster([HOME], [*SMALL_CLUSTER, "--store-threads", 1]) as cluster:
+        cluster.cleanup.callback(cluster.kill_running_nodes)
+        former_archive, archive = (ArchiveDirectory(tmp_path, name) for name in ("former", "current"))
+        former_archive.configure_region(cluster)
+        archive.configure_region(cluster)
+        database, admin = cluster.create_named_database(), cluster.connect_client(maxPoolSize=200).admin
+        database.entries.insert_one({"_id": 1})
+        at_time = mark_time()
+        wait_for_archive(database, at_time)
+        if is_triggered:
+            os.mkfifo(tmp_path / "fifo")
+            (tmp_path / "fifo").replace(former_archive.objects / HOME / "manifest")
+        with ThreadPoolExecutor(200) as executor:
+            list(executor.map(lambda index: capture_status(admin.command, "eraseDatabase", f"a_{index}"), range(200)))
+        status = capture_status(restore_copy, database, at_time)
+        assert_promise(status == "ok", f"the restore gave {status}")
 
 
 @pytest.mark.slow

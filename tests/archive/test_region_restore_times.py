@@ -1,11 +1,13 @@
 """A region restore to a time that a shard has not uploaded does not succeed without that shard's new databases."""
 
+import os
+import shutil
 from pathlib import Path
 
 import pytest
 
 from archives import FAST_UPLOADS, list_objects, mark_time
-from harness import assert_promise, run_cluster, wait_until
+from harness import BINARY_PATH, assert_promise, require_condition, run_cluster, run_hearthdb, wait_until
 from markers import with_trigger
 from scenarios.archived_regions import HOME, SMALL_CLUSTER, ArchiveDirectory, flush_archives, run_region_restore
 
@@ -60,3 +62,35 @@ def test_region_restore_reports_one_shard_without_uploads(tmp_path: Path, has_he
         message = "has no commits after" if has_head else "shards have uploaded"
         wait_until(lambda: message in restore_new_copy("--at", at_time.isoformat())[1], "the restore fails")
         assert restore_new_copy()[0] == (0 if has_head else 1)
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("The logs of a successor, or an archive of 0.4.0, hide a shard that has stopped uploading")
+@pytest.mark.parametrize("case", ["successor", "previous_release", "control"])
+def test_region_restore_reports_a_hidden_shard_without_uploads(tmp_path: Path, case: str) -> None:
+    """The archive lacks one shard's uploads from before its first database on. HEARTHDB_0_4_0 names that release."""
+    archive, key_path = ArchiveDirectory(tmp_path), tmp_path / "archive.key"
+    run_hearthdb("generate-secret", key_path)
+    arguments = [*SMALL_CLUSTER, *FAST_UPLOADS, "--set", f"archive.key_file={key_path}"]
+    is_previous = case == "previous_release"
+    with run_cluster([HOME], arguments, binary=os.environ["HEARTHDB_0_4_0"] if is_previous else BINARY_PATH) as source:
+        archive.configure_region(source)
+        wait_until(lambda: is_previous or list_objects(archive.objects, "schemas"), "the schemas are uploaded")
+        flush_archives(source)
+        earlier_heads = {path: path.read_bytes() for path in list_objects(archive.objects, "head")}
+        source.create_named_database().entries.insert_one({})
+        at_time = mark_time()
+        flush_archives(source)
+        source.close_clients()
+        source.kill_running_nodes()
+    [stream_key_path] = list_objects(archive.objects, "*.key")
+    [head_path] = (path for path in earlier_heads if stream_key_path.name.startswith(path.parent.name))
+    head_path.write_bytes(earlier_heads[head_path])
+    shutil.rmtree(stream_key_path.parent)
+    with run_cluster([HOME], arguments) as target:
+        if case == "successor":
+            archive.configure_region(target, takeOver=True, retentionSeconds=3600)
+            flush_archives(target)
+        exit_status, output = run_region_restore(target, archive.url, key_path, HOME, "--at", at_time.isoformat())
+        require_condition(not target.client.list_database_names(), "the archive lacks the database")
+        assert_promise(exit_status == 1 and "has no commits after" in output, output)

@@ -16,11 +16,15 @@ use crate::object_store::ArchiveSettings;
 use crate::state::{NAMED_TAG, ShardRoot, build_stream_key, encode_value};
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, JobId, JobOutput};
-use hearthdb_protocol::archive::{ArchiveRequest, ArchiveResponse, RestorePlan, RestoreSchemas, StreamId};
+use hearthdb_protocol::archive::{
+    ArchiveRequest, ArchiveResponse, RegionArchive, RestorePlan, RestoreSchemas, StreamId,
+};
 use hearthdb_protocol::message::{CallId, Response};
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId};
 use hearthdb_storage::{KeyspaceId, ReadError, Snapshot, WriteBatch};
+use rustc_hash::FxBuildHasher;
 use spool::Spool;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 /// Bounds the age of the gauges, and the delay of every periodic step.
@@ -65,6 +69,11 @@ pub struct ShardFormat {
 
 fn send_response(context: &mut dyn LeaderContext, caller: Caller, response: ArchiveResponse) {
     context.send_response(caller, Response::Archive(response));
+}
+
+/// Each URL is an owner in the job pools, so the jobs that hang at a former one leave a thread for the current one.
+fn compute_job_owner(archive: &RegionArchive) -> DatabaseId {
+    DatabaseId(FxBuildHasher.hash_one(&archive.url))
 }
 
 fn take_output<T: 'static>(output: JobOutput) -> T {
@@ -184,6 +193,8 @@ impl Archiver {
                 let mut status = self.rounds.build_status(context, &self.spool, self.bases.has_first_bases());
                 status.error = status.error.or_else(|| self.bases.get_error().map(ToString::to_string));
                 status.error = status.error.or_else(|| self.expiry.describe_error());
+                let describe_error = |copy: &catalog_copy::CatalogCopy| copy.describe_error(context, &self.spool);
+                status.error = status.error.or_else(|| self.catalog_copies.iter().find_map(describe_error));
                 if status.log.is_none() {
                     status.error = context.get_shard_time().find_error(clock.get_applied_time(context));
                 }

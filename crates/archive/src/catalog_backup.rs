@@ -8,7 +8,7 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CatalogBackup {
     pub schemas: Vec<(String, Schema)>,
-    /// Empty if they are in pages (`user_pages`).
+    /// Only a placeholder if they are in pages (`user_pages`).
     pub users: Vec<Arc<User>>,
     /// That from which it was read.
     #[serde(skip)]

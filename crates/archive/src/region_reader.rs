@@ -13,7 +13,7 @@ use crate::restore::{RestoreReader, RestoreSource};
 use crate::retention::{list_logs, read_expired_time, read_log_objects, split_results};
 use crate::siblings::{Siblings, select_locations};
 use crate::undated::{UndatedPeriods, read_undated_periods};
-use crate::user_pages::{list_pages, read_page};
+use crate::user_pages::{build_placeholder_user, list_pages, read_page};
 use hearthdb_base::{CommitTime, DatabaseId};
 use hearthdb_protocol::archive::{LogId, RegionArchive, RestorePlan, RestorePoint, SecretKey};
 use hearthdb_protocol::catalog::User;
@@ -100,19 +100,18 @@ impl RegionReader {
             split_results::<(i64, CatalogBackup)>(read_log_objects(&bucket, &logs, CATALOG_OBJECT)?);
         let (schema_copies, damaged_schemas) =
             split_results::<(i64, SchemaBackup)>(read_log_objects(&bucket, &logs, SCHEMAS_OBJECT)?);
-        let mut listed_locations = BTreeSet::new();
+        let mut listings = BTreeSet::new();
         let newest_copy = schema_copies.values().max_by_key(|(time_ms, _)| *time_ms);
         let shard_count = newest_copy.map(|(_, backup)| backup.shard_count);
         for (log, (time_ms, SchemaBackup { schemas, archives, .. })) in schema_copies {
-            listed_locations.extend(archives.into_iter().map(|archive| (archive.url, archive.region)));
+            listings.insert(archives.into_iter().map(|archive| (archive.url, archive.region)).collect());
             let (catalog_time_ms, catalog) = catalogs.entry(log).or_default();
             (*catalog_time_ms, catalog.schemas) = (time_ms.max(*catalog_time_ms), schemas);
         }
         let mut catalogs = Vec::from_iter(catalogs);
         catalogs.sort_by_key(|(_, (time_ms, _))| std::cmp::Reverse(*time_ms));
         let has_archive = |url: &str, region: &str| open_archive(url, region).is_ok();
-        let locations =
-            select_locations((url, region), listed_locations, candidate_regions, other_locations, has_archive);
+        let locations = select_locations((url, region), listings, candidate_regions, other_locations, has_archive);
         let mut siblings = Siblings::default();
         for location in &locations {
             match open_archive(&location.0, &location.1)
@@ -176,7 +175,7 @@ impl RegionReader {
 
     /// Returns no page for a copy that has only schemas: a cluster has at least one user.
     pub fn list_user_pages(&self, catalog: &CatalogBackup) -> Result<Vec<UserPage>> {
-        if !catalog.users.is_empty() {
+        if !catalog.users.is_empty() && catalog.users != [build_placeholder_user()] {
             return Ok(vec![UserPage::Loaded(catalog.users.clone())]);
         }
         let paths = list_pages(&self.bucket, catalog.log.expect("the catalog is one of this reader"))?;

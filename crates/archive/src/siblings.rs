@@ -11,13 +11,14 @@ use std::collections::BTreeSet;
 /// A URL and a region.
 type Location = (String, String);
 
-/// Returns where the other regions' archives may be. The archive at `url` has `listed_locations`.
+/// Returns where the other regions' archives may be. The archive at `url` has one of `listings` per copy of the schemas.
 ///
-/// If these lack its own location, it may be an earlier copy. A database that has moved since would then count as restored
-/// with another region, although that one's copy lacks it. So a listed location counts only for a region without another.
+/// If a listing lacks that location, the archive may be an earlier copy. A database that has moved since would then count as
+/// restored with another region, although that one's copy lacks it. So a location of that listing counts only for a region
+/// without another, also if a successor has continued the copy and listed it.
 pub(crate) fn select_locations(
     (url, region): (&str, &str),
-    mut listed_locations: BTreeSet<Location>,
+    listings: BTreeSet<BTreeSet<Location>>,
     candidate_regions: &[String],
     other_locations: &[Location],
     has_archive: impl Fn(&str, &str) -> bool,
@@ -25,12 +26,14 @@ pub(crate) fn select_locations(
     let url = url.trim_end_matches('/');
     let candidates = candidate_regions.iter().map(|region| (url.to_owned(), region.clone()));
     let mut locations = BTreeSet::from_iter(candidates.chain(other_locations.iter().cloned()));
-    if !listed_locations.contains(&(url.to_owned(), region.to_owned())) {
-        listed_locations.retain(|(_, region)| other_locations.iter().all(|(_, other)| other != region));
-        let copies = listed_locations.extract_if(.., |(_, region)| has_archive(url, region));
-        locations.extend(copies.map(|(_, region)| (url.to_owned(), region)));
+    for mut listing in listings {
+        if !listing.contains(&(url.to_owned(), region.to_owned())) {
+            listing.retain(|(_, region)| other_locations.iter().all(|(_, other)| other != region));
+            let copies = listing.extract_if(.., |(_, region)| has_archive(url, region));
+            locations.extend(copies.map(|(_, region)| (url.to_owned(), region)));
+        }
+        locations.extend(listing);
     }
-    locations.extend(listed_locations);
     locations.retain(|(_, other)| other != region);
     locations
 }

@@ -10,11 +10,26 @@ use crate::layout::{USERS_DIRECTORY, build_log_path};
 use crate::object_store::{Bucket, PutMode, build_missing_error};
 use crate::state::encode_value;
 use hearthdb_protocol::archive::LogId;
-use hearthdb_protocol::catalog::User;
+use hearthdb_protocol::catalog::{Role, RoleGrant, ScramVerifier, User, UserId};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const INDEX_OBJECT: &str = "index";
+
+/// Returns what the object `catalog` has in place of users that are in pages. Release 0.4.0 reads only that object, and
+/// would restore an empty list without an error. Every cluster rejects this user's pattern, and quotes it in the error.
+pub(crate) fn build_placeholder_user() -> Arc<User> {
+    let database_pattern = "the users of this archive need a hearthdb command newer than 0.4.0".to_owned();
+    Arc::new(User {
+        id: UserId(0),
+        name: "placeholder".to_owned(),
+        revocation_count: 0,
+        verifier: ScramVerifier { salt: vec![0; 16], iteration_count: 4096, stored_key: [0; 32], server_key: [0; 32] },
+        roles: vec![RoleGrant { role: Role::Read, database_pattern }],
+        auto_create_region: None,
+        field_versions: Default::default(),
+    })
+}
 
 /// Returns the term and the name of the object at `path`.
 fn parse_path(path: &str) -> Option<(u64, &str)> {

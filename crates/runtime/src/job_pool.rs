@@ -24,8 +24,8 @@ pub const THREAD_STACK_BYTES: usize = 8 << 20;
 const QUERY_OVERFLOW_FACTOR: usize = 8;
 /// They mostly wait for the network, and start on demand.
 const ARCHIVE_THREADS: NonZeroU16 = NonZeroU16::new(32).unwrap();
-/// Keeps threads for the other owners while the requests of one wait for an archive that hangs.
-const ARCHIVE_REQUEST_OVERFLOW_FACTOR: usize = 4;
+/// Keeps threads for the other owners while the jobs of one wait for an archive that hangs.
+const ARCHIVE_OVERFLOW_FACTOR: usize = 4;
 
 pub const WORK_CLOCK: WorkClock =
     WorkClock { get_time: clock::get_time, get_thread_cpu_time: clock::get_thread_cpu_time };
@@ -54,9 +54,9 @@ impl JobPools {
         let read = JobPool::new("read", settings.read_threads.unwrap_or(MAX_DEFAULT_READ_THREADS), 1, Priority::Normal);
         let query = JobPool::new("query", settings.query_threads, QUERY_OVERFLOW_FACTOR, Priority::Niced);
         let background = JobPool::new("background", settings.background_threads, 1, Priority::Niced);
-        let archive_upload = JobPool::new("archive", ARCHIVE_THREADS, 1, Priority::Niced);
+        let archive_upload = JobPool::new("archive", ARCHIVE_THREADS, ARCHIVE_OVERFLOW_FACTOR, Priority::Niced);
         let archive_request =
-            JobPool::new("archive-request", ARCHIVE_THREADS, ARCHIVE_REQUEST_OVERFLOW_FACTOR, Priority::Niced);
+            JobPool::new("archive-request", ARCHIVE_THREADS, ARCHIVE_OVERFLOW_FACTOR, Priority::Niced);
         let drop = JobPool::new("drop", settings.background_threads, 1, Priority::Niced);
         std::iter::repeat_with(move || Self {
             log: JobPool::new("log", NonZeroU16::MIN, 1, Priority::Normal),

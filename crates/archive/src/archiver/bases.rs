@@ -142,6 +142,8 @@ impl BaseUploader {
 
     pub fn advance_work(&mut self, context: &mut dyn LeaderContext, spool: &Spool, is_upload_failing: bool) {
         let log = spool.get_log();
+        // The job of a replaced log may never end, as in a hanging directory.
+        self.job.take_if(|(_, id, _)| log.is_none_or(|log| log.id != *id));
         self.pinned_bases.retain(|(_, base)| log.is_some_and(|log| log.id == base.log) && !base.snapshot.is_revoked());
         let Some(log) = log.filter(|_| self.job.is_none() && !is_upload_failing && !self.is_retry_delayed) else {
             return;

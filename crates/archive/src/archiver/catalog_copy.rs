@@ -7,14 +7,14 @@ use super::spool::Spool;
 use super::take_output;
 use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::crypto::{Nonces, compute_mac};
-use crate::error::Result;
+use crate::error::{ArchiveError, Result};
 use crate::layout::{CATALOG_OBJECT, SCHEMAS_OBJECT, build_log_path};
 use crate::object_store::{Bucket, PutMode};
 use crate::state::{Log, encode_value};
-use crate::user_pages::PageWriter;
+use crate::user_pages::{PageWriter, build_placeholder_user};
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Instant, JobId, JobOutput, ShardId};
-use hearthdb_protocol::archive::RegionArchive;
+use hearthdb_protocol::archive::{LogId, RegionArchive};
 use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, MAX_PAGE_ITEMS, PageRequest, Query, Reply};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::LeaderContext;
@@ -37,7 +37,7 @@ pub(super) struct CatalogCopy {
     /// It writes `SCHEMAS_OBJECT`, and otherwise `CATALOG_OBJECT`.
     omits_users: bool,
     call: Option<CallId>,
-    job: Option<JobId>,
+    job: Option<(JobId, LogId)>,
     /// It lacks the users that `pages` has.
     backup: CatalogBackup,
     /// A running job has it.
@@ -46,6 +46,8 @@ pub(super) struct CatalogCopy {
     user_count: u32,
     uploaded_digest: Option<Digest>,
     next_listing_at: Instant,
+    /// That of the latest upload, with its log.
+    error: Option<(LogId, ArchiveError)>,
 }
 
 impl CatalogCopy {
@@ -54,6 +56,8 @@ impl CatalogCopy {
     }
 
     pub fn handle_timer(&mut self, context: &mut dyn LeaderContext, spool: &Spool) {
+        // The job of a replaced log may never end, as in a hanging directory.
+        self.job.take_if(|(_, id)| spool.get_log().is_none_or(|log| log.id != *id));
         let is_due = self.call.is_none() && self.job.is_none() && context.get_time() >= self.next_listing_at;
         // A reader prefers `SCHEMAS_OBJECT`, which the previous release would not update after a rollback.
         let is_enabled = !self.omits_users || is_version_5_active();
@@ -89,7 +93,7 @@ impl CatalogCopy {
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {
-        self.job == Some(job)
+        self.job.is_some_and(|(own, _)| own == job)
     }
 
     pub fn handle_page(&mut self, context: &mut dyn LeaderContext, spool: &Spool, response: Option<Response>) {
@@ -134,10 +138,11 @@ impl CatalogCopy {
         let users = std::mem::take(&mut self.backup.users);
         let Some((mut pages, log)) = self.take_pages(spool) else { return };
         let mut nonces = Nonces::generate(context);
-        self.job = Some(spool.spawn_job(context, log, move |bucket| -> JobResult {
+        let job = spool.spawn_job(context, log, move |bucket| -> JobResult {
             let result = bucket.and_then(|bucket| pages.add_page(&bucket, &mut nonces, &users));
             (pages, result.map(|()| Progress::PageUploaded { next_user }))
-        }));
+        });
+        self.job = Some((job, log.id));
     }
 
     fn start_upload(&mut self, context: &mut dyn LeaderContext, spool: &Spool, archives: Vec<RegionArchive>) {
@@ -149,7 +154,8 @@ impl CatalogCopy {
             (context.get_unix_time_ms(), if omits_users { context.count_data_shards() } else { 0 });
         let upload_objects = move |bucket: Bucket, pages: &mut PageWriter| {
             if !pages.listed_paths.is_empty() {
-                pages.add_page(&bucket, &mut nonces, &std::mem::take(&mut backup.users))?;
+                pages.add_page(&bucket, &mut nonces, &backup.users)?;
+                backup.users = vec![build_placeholder_user()];
             }
             let digest =
                 compute_mac(path.as_bytes(), &encode_value(&(&backup, &archives, shard_count, &pages.listed_paths)));
@@ -170,14 +176,24 @@ impl CatalogCopy {
             }
             Ok(Progress::Finished(digest))
         };
-        self.job = Some(spool.spawn_job(context, log, move |bucket| -> JobResult {
+        let job = spool.spawn_job(context, log, move |bucket| -> JobResult {
             let result = bucket.and_then(|bucket| upload_objects(bucket, &mut pages));
             (pages, result)
-        }));
+        });
+        self.job = Some((job, log.id));
+    }
+
+    /// Returns `None` once another log or shard has the copy.
+    pub fn describe_error(&self, context: &dyn LeaderContext, spool: &Spool) -> Option<String> {
+        let ((failed_log, error), log) = self.error.as_ref().zip(spool.get_log())?;
+        let subject = if self.omits_users { "schemas" } else { "users" };
+        (*failed_log == log.id && context.find_older_shard().is_none())
+            .then(|| format!("cannot upload the {subject}: {error}"))
     }
 
     pub fn handle_job(&mut self, context: &mut dyn LeaderContext, output: JobOutput) {
         let (pages, result) = take_output::<JobResult>(output);
+        self.error = result.as_ref().err().map(|error| (pages.log, error.clone()));
         (self.job, self.pages) = (None, Some(pages));
         match result {
             Ok(Progress::PageUploaded { next_user }) => self.request_page(context, Query::ListUsers, next_user),

@@ -4,7 +4,7 @@
 //! Every region also does that for the archives of removed regions, so that no outage of one region postpones it.
 
 use super::spool::Spool;
-use super::take_output;
+use super::{compute_job_owner, take_output};
 use crate::crypto::Nonces;
 use crate::error::{ArchiveError, Result};
 use crate::layout::PARTITION_COUNT;
@@ -58,7 +58,8 @@ impl Schedule {
             let bucket = Bucket::open(settings.as_ref(), &job.archive, None)?;
             job.delete_expired_objects(&bucket)
         };
-        self.job = Some((context.spawn_job(Job::new(JobClass::ArchiveRequest, run_job)), end_step));
+        let job = Job::new(JobClass::ArchiveRequest, run_job).with_owner(compute_job_owner(archive));
+        self.job = Some((context.spawn_job(job), end_step));
         self.next_step = Some(next_step);
         let max_retry_delay = MAX_RETRY_DELAY.min(Duration::from_millis(pass_ms));
         let retry_delay = if self.error.is_some() { max_retry_delay.min(2 * self.retry_delay) } else { Duration::ZERO };

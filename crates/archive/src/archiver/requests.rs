@@ -1,7 +1,7 @@
 //! The requests that only read or change the object store, and that any data shard can therefore serve.
 
 use super::spool::Spool;
-use super::{send_response, take_output};
+use super::{compute_job_owner, send_response, take_output};
 use crate::crypto::Nonces;
 use crate::error::{ArchiveError, Result};
 use crate::history::{History, erase_streams};
@@ -13,7 +13,7 @@ use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::{Caller, LeaderContext};
 use std::collections::BTreeMap;
 
-/// For each of the two owners.
+/// For each owner.
 const MAX_RUNNING_COUNT: usize = 1024;
 /// Every `describeDatabase` reads all archives, so these requests accumulate if one hangs. As an owner of their own in the
 /// job pool, they do not delay restores and erasures.
@@ -103,7 +103,15 @@ impl RequestJobs {
         if self.0.values().any(|(running, _)| *running == caller) {
             return;
         }
-        let owner = if matches!(request, ArchiveRequest::Describe(_)) { DESCRIPTION_OWNER } else { COMMAND_OWNER };
+        let owner = match &request {
+            ArchiveRequest::Describe(_) => DESCRIPTION_OWNER,
+            ArchiveRequest::Prepare(archive) | ArchiveRequest::TakeOver { archive, .. } => compute_job_owner(archive),
+            // A former archive may hang for ever, and each erasure then leaves a job.
+            ArchiveRequest::EraseOwned { query, scope, .. } if !scope.includes_unowned_logs => {
+                query.archives.first().map_or(COMMAND_OWNER, compute_job_owner)
+            }
+            _ => COMMAND_OWNER,
+        };
         if self.0.values().filter(|(_, running)| *running == owner).count() >= MAX_RUNNING_COUNT {
             let error = ArchiveError::Unavailable(format!("{MAX_RUNNING_COUNT} requests already wait for it"));
             return send_response(context, caller, ArchiveResponse::Rejected(error.to_rejection()));

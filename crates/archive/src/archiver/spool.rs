@@ -1,7 +1,7 @@
 //! The shard's stored state, as of its latest proposal: the current log and its spools.
 
 use super::bases::PendingBase;
-use super::{CopyChangeRows, ListedCopy, ShardClock, ShardFormat};
+use super::{CopyChangeRows, ListedCopy, ShardClock, ShardFormat, compute_job_owner};
 use crate::base_image::BasePosition;
 use crate::crypto::generate_key;
 use crate::error::Result;
@@ -183,8 +183,8 @@ impl Spool {
         run: impl FnOnce(Result<Bucket>) -> T + Send + 'static,
     ) -> JobId {
         let (settings, archive) = (self.settings.clone(), log.archive.clone());
-        context
-            .spawn_job(Job::new(JobClass::ArchiveUpload, move || run(Bucket::open(settings.as_ref(), &archive, None))))
+        let job = Job::new(JobClass::ArchiveUpload, move || run(Bucket::open(settings.as_ref(), &archive, None)));
+        context.spawn_job(job.with_owner(compute_job_owner(&log.archive)))
     }
 
     /// Ends the current log with whatever it has not uploaded, and starts one in `archive`.
