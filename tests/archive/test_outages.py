@@ -125,7 +125,7 @@ def test_uploads_continue_while_the_directory_of_another_region_hangs(tmp_path: 
 @pytest.mark.slow
 @pytest.mark.parametrize("shard_count", [6, 120])
 def test_new_archive_replaces_a_hanging_directory(tmp_path: Path, shard_count: int) -> None:
-    """Images and users wait for a manifest that is a FIFO. 120 shards have more such uploads than a store has threads."""
+    """Images and users wait for a manifest that is a FIFO. The uploads of 120 shards exceed the threads."""
     with run_cluster([HOME, OTHER_REGION], [*NEAR_REGIONS, "--store-threads", 1]) as cluster:
         cluster.cleanup.callback(cluster.kill_running_nodes)
         hanging_archive, new_archive = (ArchiveDirectory(tmp_path, name) for name in ("hanging", "new"))
