@@ -192,4 +192,5 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [20,000 seeds before release 0.4.0](testing/final-seeds.md): the bugs that 3,000 seeds had missed, and three seeds that still fail.
 - [Finding silent differences from MongoDB](testing/unusual-arguments.md): enumerating what the grammar leaves out.
 - [Renaming by script, and assertions](testing/names-and-assertions.md): the old and new names, and which invariants are checked.
+- [The hard cases together](testing/hard-cases-together.md): every run under a memory cap, and what it showed.
 - [Bugs](testing/bugs.md)
