@@ -56,10 +56,12 @@ async fn wait_for_moves(driver: &mut Driver) {
     };
     let deadline = driver.simulation.get_time() + RECOVERY_TIMEOUT;
     loop {
-        let reply = driver
-            .run_until("admin", &doc! {"listMoves": 1}, |reply| list_documents(reply, "moves").all(is_blocked))
-            .await;
-        let Some(entry) = list_documents(&reply, "moves").next() else { return };
+        // Other moves can be queued behind a blocked one.
+        let is_decided = |reply: &Document| {
+            list_documents(reply, "moves").next().is_none() || list_documents(reply, "moves").any(is_blocked)
+        };
+        let reply = driver.run_until("admin", &doc! {"listMoves": 1}, is_decided).await;
+        let Some(entry) = list_documents(&reply, "moves").find(|entry| is_blocked(entry)) else { return };
         assert!(driver.simulation.get_time() < deadline, "no recovery: the move is not cancelled: {entry}");
         _ = driver.run_command("admin", &doc! {"cancelMove": entry.get_str("database").unwrap()}).await;
         driver.simulation.count_event("BlockedMoveCancelled");
