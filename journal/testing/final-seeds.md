@@ -30,3 +30,20 @@ ends its own at its shard's latest time, so the two overlap by up to the clock d
   The source's stream should end at the time of the seal.
 - In seed 665 the source's stream began inside the overlap, so sorting by start made it the latest one, and every later time counted as "moved away". `History::new` should
   order one database's streams by epoch.
+
+## Seeds after release 0.4.0
+
+Seed 17396 and archive seed 32548 were [false alarms](../bugs/k79-false-alarms-of-two-simulator-checks.md). The table omits the default seeds and runs with deliberate bugs.
+Two batches of 100 were stopped before they reported, or ended after the count.
+
+| Commit | First seed | Plain | `--archive` | `--copy-regions` | Failed |
+| --- | --- | --- | --- | --- | --- |
+| 701e1a88 | 40,000 | 700 | 700 | 300 | 0 |
+| The same with drafts of [the narrower checks](../bugs/k80-allowances-for-restores-and-erasure.md) | 0 | 500 | 300, then 600 | | 5, then 3, all by the draft's rule for refusals |
+| f7cff156 | 42,000 | 900 | 900 | 300 | 0 |
+| 4f99d537 | 45,000 | 300 | 100 | | 0 |
+| The same with `--faults OverrideStores,Crash,Pause,ClockJump,SplitGroup` | 50,000 | | 200 | | **1:** seed 50117 |
+| 64f050a1 | 60,000 | About 203 | About 202 | About 101 | 0 of 506 |
+
+**Seed 50117** was a mistake of the simulated operator. A sole voter's clock had jumped by a day, which blocks moves out of its shards. The operator cancelled them only once
+every listed move gave that reason, but one was queued behind a blocked one. It now cancels each blocked move, and the seed passes on the same product code.
