@@ -89,6 +89,8 @@ pub struct Group {
     next_checkpoint_request_time: Instant,
     /// The term of a catch-up batch, and its last index.
     delayed_acknowledgement: Option<(u64, u64)>,
+    /// Since when every heartbeat has named a commit beyond this replica's log, and the index of the last such commit.
+    missing_commit: Option<(Instant, u64)>,
     is_commit_announced: bool,
     is_send_scheduled: bool,
 }
@@ -123,6 +125,7 @@ impl Group {
             override_permission: None,
             next_checkpoint_request_time: shared.now,
             delayed_acknowledgement: None,
+            missing_commit: None,
             is_commit_announced: false,
             is_send_scheduled: false,
         }

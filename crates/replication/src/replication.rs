@@ -248,10 +248,12 @@ impl Replication {
             .map_or(0, |usable_bytes| appended_bytes + usable_bytes / (MAX_SPACE_AMPLIFICATION * worker_count));
     }
 
-    /// Returns for how long this worker has been receiving entries that were committed without it, if it still is.
+    /// Returns for how long this worker has lacked or been receiving entries that were committed without it, if it still does.
     pub fn get_catch_up_duration(&self) -> Option<std::time::Duration> {
         let shared = &self.shared;
-        (shared.now < shared.catching_up_until).then(|| shared.now - shared.catch_up_start_time)
+        let start_time = (shared.now < shared.catching_up_until).then_some(shared.catch_up_start_time);
+        let lag_start_times = self.groups.values().filter_map(|group| group.get_lag_start_time(shared));
+        lag_start_times.chain(start_time).min().map(|time| shared.now - time)
     }
 
     /// Returns whether a commit of the led `shard` needs a log that cannot grow.

@@ -3,7 +3,7 @@
 use super::{Group, Role};
 use crate::ReplicationEvent;
 use crate::shared_state::SharedGroupState;
-use hearthdb_base::NodeId;
+use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::replication::{
     Append, AppendResult, FollowerReply, Heartbeat, LogPosition, MessageBody, ReplicaState,
 };
@@ -167,6 +167,9 @@ impl Group {
         if self.entries.contains_position(heartbeat.commit) {
             self.advance_follower_commit(shared, heartbeat.commit.index);
         }
+        let start_time = self.get_lag_start_time(shared).unwrap_or(shared.now);
+        self.missing_commit =
+            (heartbeat.commit.index > self.entries.get_last_index()).then_some((start_time, heartbeat.commit.index));
         if self.state == ReplicaState::Recovering && heartbeat.recovered_incarnation == Some(self.incarnation) {
             self.state = ReplicaState::Recovered;
         }
@@ -174,6 +177,16 @@ impl Group {
         if should_reply {
             self.send_message(shared, leader, self.create_reply(shared, AppendResult::Unchanged));
         }
+    }
+
+    /// Returns since when this voter has lacked committed entries, even if it receives none: it may reject appends, or
+    /// wait for a snapshot.
+    pub fn get_lag_start_time(&self, shared: &SharedGroupState) -> Option<Instant> {
+        let (start_time, commit_index) = self.missing_commit?;
+        let is_following = self.has_data()
+            && !matches!(self.role, Role::Leader(_))
+            && self.entries.get_membership().voters.contains(&shared.node);
+        (is_following && commit_index > self.entries.get_last_index()).then_some(start_time)
     }
 
     pub fn report_disk_health(&self, shared: &mut SharedGroupState) {
