@@ -244,6 +244,7 @@ impl Replication {
         let worker_count = u64::from(self.shared.config.worker_count);
         // Each worker's log can grow by a whole segment at any time, which may take half of the margin.
         let margin_bytes = margin_bytes.max(self.shared.config.max_segment_bytes.saturating_mul(2 * worker_count));
+        self.shared.is_near_reserve = spare_bytes < margin_bytes / 2;
         self.shared.move_limit_bytes = (spare_bytes.checked_sub(margin_bytes))
             .map_or(0, |usable_bytes| appended_bytes + usable_bytes / (MAX_SPACE_AMPLIFICATION * worker_count));
     }
@@ -427,6 +428,11 @@ impl Replication {
     /// only at entries with empty data.
     pub fn get_snapshot_metadata(&self, shard: ShardId) -> Option<SnapshotMetadata> {
         self.find_replica(shard).map(Group::get_snapshot_metadata)
+    }
+
+    /// Records that `node` has acknowledged a further part of its snapshot.
+    pub fn record_snapshot_progress(&mut self, shard: ShardId, node: NodeId) {
+        self.update_group(shard, |group, shared| group.record_snapshot_progress(shared, node));
     }
 
     pub fn finish_snapshot_transfer(&mut self, shard: ShardId, node: NodeId) {

@@ -57,6 +57,8 @@ pub struct SharedGroupState {
     pub is_superseded: bool,
     /// The storage engine has reached the disk's reserve.
     pub is_space_low: bool,
+    /// Less than half of the margin for moves is left above the disk's reserve.
+    pub is_near_reserve: bool,
     /// Moves wait while the log's appended bytes are at least this. It is 0 while the disk has no space for them.
     pub move_limit_bytes: u64,
     pub move_capacities: MoveCapacities,
@@ -103,6 +105,7 @@ impl SharedGroupState {
             failure: None,
             is_superseded: false,
             is_space_low: false,
+            is_near_reserve: false,
             move_limit_bytes: u64::MAX,
             move_capacities: MoveCapacities::default(),
             last_stall_time: None,

@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// How much more log is retained for a follower whose rebuild is in progress, since truncation would restart it.
 const REBUILD_RETENTION_FACTOR: u64 = 8;
+/// The retention near the disk's reserve, in segments. It covers the entries in flight to a running follower.
+const MIN_RETAINED_SEGMENT_COUNT: u64 = 2;
 
 impl Replication {
     /// Keeps the entries after `snapshot_index` readable beyond `max_log_age`, without which a longer transfer could
@@ -55,7 +57,13 @@ pub fn truncate_log(shared: &mut SharedGroupState, groups: &mut Groups) {
     }
 
     let retained_bytes = if shared.log.is_disk_full() { 0 } else { shared.config.max_retained_log_bytes };
-    let lagging_frame = shared.log.find_expired_frame(retained_bytes);
+    let retained_frame = shared.log.find_expired_frame(retained_bytes);
+    // The log for a failed replica must not take the space without which the others refuse writes and snapshots.
+    let lagging_frame = if shared.is_near_reserve {
+        retained_frame.max(shared.log.find_expired_frame(MIN_RETAINED_SEGMENT_COUNT * shared.config.max_segment_bytes))
+    } else {
+        retained_frame
+    };
     let held_frame = shared.log.find_first_held_frame(&shared.config, shared.now);
     let has_transfer = update_transfer_log_bytes(shared, groups);
     let rebuilding_bytes = retained_bytes.saturating_mul(REBUILD_RETENTION_FACTOR);
@@ -66,7 +74,13 @@ pub fn truncate_log(shared: &mut SharedGroupState, groups: &mut Groups) {
     while let Some(frame) = shared.log.get_truncation_frame() {
         let is_obsolete = groups.values().all(|group| {
             let is_rebuilding = (has_transfer && held_frame <= Some(frame)) || group.is_rebuilding_follower(shared);
-            let expired_frame = if is_rebuilding { rebuilding_frame } else { lagging_frame };
+            let expired_frame = if is_rebuilding {
+                rebuilding_frame
+            } else if group.may_hold_last_copy(shared) {
+                retained_frame
+            } else {
+                lagging_frame
+            };
             group.is_checkpointed(frame) && (frame <= expired_frame.max(unheld_frame) || group.is_replicated(frame))
         });
         if !is_obsolete {

@@ -122,7 +122,7 @@ impl Group {
                     shared.catch_up_pacer.record_acknowledgement(&shared.config, from, size_bytes, shared.now);
                     shared.is_catch_up_requested = true;
                 }
-                progress.record_acknowledgement(index);
+                progress.record_acknowledgement(index, shared.now);
                 if !progress.is_lagging(shared, &self.entries, self.commit_index) {
                     progress.lag_start_time = None;
                 }
@@ -174,6 +174,14 @@ impl Group {
             shared.events.push_back(ReplicationEvent::SnapshotNeeded { shard: self.shard, node: from });
         } else {
             progress.start_search(self.entries.get_last_index(), true);
+        }
+    }
+
+    pub fn record_snapshot_progress(&mut self, shared: &SharedGroupState, node: NodeId) {
+        if let Role::Leader(leadership) = &mut self.role
+            && let Some(progress) = leadership.find_follower(node)
+        {
+            progress.advance_time = Some(shared.now);
         }
     }
 

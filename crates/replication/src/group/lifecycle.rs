@@ -195,13 +195,24 @@ impl Group {
             && self.entries.find_last_index(frame) <= self.replicated_index.max(self.entries.get_base_index())
     }
 
-    /// Returns whether a follower is receiving a snapshot or old entries from this leader.
+    /// Returns whether the log has entries for a later start, and no leader is known that could replace them.
+    pub fn may_hold_last_copy(&self, shared: &SharedGroupState) -> bool {
+        self.has_discarded_entries && !self.has_active_leader(shared)
+    }
+
+    /// Returns whether a follower is receiving a snapshot or old entries from this leader. Near the disk's reserve it must
+    /// also advance, so that its full or stalled disk does not fill this one.
     pub fn is_rebuilding_follower(&self, shared: &SharedGroupState) -> bool {
         /// In election timeouts. A pause that a snapshot's transfer survives must not release the log that follows it.
         const MAX_SILENCE_TIMEOUT_COUNT: u32 = 16;
+        /// The same for a follower that replies, but acknowledges nothing new.
+        const MAX_STALL_TIMEOUT_COUNT: u32 = 8;
+        let max_stall = shared.config.election_timeout * MAX_STALL_TIMEOUT_COUNT;
         let max_silence = shared.config.election_timeout * MAX_SILENCE_TIMEOUT_COUNT;
         self.get_followers().iter().any(|progress| {
-            progress.mode != Mode::Pipeline && progress.contact_time.is_some_and(|time| shared.now - time < max_silence)
+            progress.mode != Mode::Pipeline
+                && progress.contact_time.is_some_and(|time| shared.now - time < max_silence)
+                && (!shared.is_near_reserve || progress.advance_time.is_some_and(|time| shared.now - time < max_stall))
         })
     }
 

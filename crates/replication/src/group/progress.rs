@@ -40,6 +40,8 @@ pub(super) struct Progress {
     pub is_catching_up: bool,
     /// Since when `is_lagging` has held after every reply.
     pub lag_start_time: Option<Instant>,
+    /// When `match_index` last advanced, or the follower last acknowledged a part of a snapshot.
+    pub advance_time: Option<Instant>,
     /// The heartbeats since `match_index` last advanced, while entries were in flight.
     pub stalled_heartbeat_count: u32,
     /// The snapshots requested since `match_index` last advanced.
@@ -66,6 +68,7 @@ impl Progress {
             recovered_time: now,
             is_catching_up: false,
             lag_start_time: None,
+            advance_time: None,
             stalled_heartbeat_count: 0,
             snapshot_count: 0,
             catch_up_rounds: CatchUpRounds::default(),
@@ -156,9 +159,9 @@ impl Progress {
         }
     }
 
-    pub fn record_acknowledgement(&mut self, index: u64) {
+    pub fn record_acknowledgement(&mut self, index: u64, now: Instant) {
         if index > self.match_index {
-            self.match_index = index;
+            (self.match_index, self.advance_time) = (index, Some(now));
             self.window_index = self.window_index.max(index);
             self.snapshot_count = 0;
             self.stalled_heartbeat_count = 0;

@@ -188,3 +188,16 @@ fn bound_the_unapplied_entries_of_all_groups_together() {
     shards.iter().for_each(|shard| _ = cluster.wait_for_convergence(*shard));
     assert_eq!(cluster.counts.snapshot_count, 0);
 }
+
+#[test]
+fn report_the_lag_of_a_follower_that_receives_no_entries() {
+    let mut cluster = create_lagging_voter_with_log_age(0, Duration::from_millis(1400));
+    let get_duration = |cluster: &Cluster| cluster.get_process(C).unwrap().replication.get_catch_up_duration();
+    [A, B].into_iter().for_each(|node| cluster.get_node(node).is_export_failing = true);
+    cluster.advance_time(5000);
+    assert!(get_duration(&cluster) > Some(Duration::from_secs(3)), "duration={:?}", get_duration(&cluster));
+    [A, B].into_iter().for_each(|node| cluster.get_node(node).is_export_failing = false);
+    cluster.wait_for_convergence(DATA_SHARD);
+    cluster.advance_time(1000);
+    assert_eq!(get_duration(&cluster), None);
+}

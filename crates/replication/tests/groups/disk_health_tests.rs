@@ -227,6 +227,28 @@ fn release_the_log_while_moves_wait_for_its_space() {
 }
 
 #[test]
+fn release_the_log_of_a_failed_voter_near_the_reserve() {
+    const MARGIN_BYTES: u64 = 1 << 30;
+    for is_running in [false, true] {
+        let mut cluster = Cluster::with_group(3);
+        match is_running {
+            true => cluster.get_node(C).disk.files.set_capacity_bytes(0),
+            false => cluster.kill_node(C),
+        }
+        for _ in 0..100 {
+            cluster.propose_entry(A, SHARD, 4000).unwrap();
+            cluster.advance_time(50);
+        }
+        for (spare_bytes, should_release) in [(MARGIN_BYTES / 2, false), (MARGIN_BYTES / 2 - 1, true)] {
+            cluster.update_replication(A, |replication| replication.limit_moves(spare_bytes, 0, MARGIN_BYTES));
+            cluster.advance_time(7000);
+            let log_bytes = cluster.get_process(A).unwrap().replication.get_releasable_bytes();
+            assert_eq!(log_bytes <= 3 * cluster.config.max_segment_bytes, should_release, "log_bytes={log_bytes}");
+        }
+    }
+}
+
+#[test]
 fn pause_background_copies_while_the_slowest_voter_lags() {
     let mut cluster = Cluster::with_group(4);
     cluster.commit_entries(SHARD, 1);

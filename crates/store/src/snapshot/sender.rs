@@ -201,6 +201,7 @@ impl SnapshotSender {
                     transfer.last_reply_time = now;
                     while transfer.unacknowledged_chunks.pop_front_if(|chunk| chunk.index < next_index).is_some() {
                         (transfer.window_time, transfer.resend_count) = (now, 0);
+                        host.replication.record_snapshot_progress(transfer.shard, transfer.node);
                     }
                 }
             }
