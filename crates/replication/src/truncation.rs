@@ -8,7 +8,7 @@
 //!   detached.
 
 use crate::Replication;
-use crate::group::Groups;
+use crate::group::{Group, Groups};
 use crate::shared_state::SharedGroupState;
 use hearthdb_base::ShardId;
 use hearthdb_protocol::replication::DiskSpace;
@@ -49,21 +49,23 @@ pub fn truncate_log(shared: &mut SharedGroupState, groups: &mut Groups) {
     let blocks_moves = shared.move_limit_bytes == 0 && !shared.is_space_low;
     let checkpoint_log_bytes = if blocks_moves { 0 } else { shared.config.checkpoint_log_bytes };
     let checkpoint_frame = shared.log.find_expired_frame(checkpoint_log_bytes).max(aged_frame);
+    // The log for a failed replica must not take the space without which the others refuse writes and snapshots.
+    let min_retained_bytes = MIN_RETAINED_SEGMENT_COUNT * shared.config.max_segment_bytes;
+    let excess_frame = if shared.is_near_reserve { shared.log.find_expired_frame(min_retained_bytes) } else { 0 };
+    // A replica that waits for a snapshot never learns whether its last entries are committed. Copies of more than a
+    // segment would soon be in excess themselves.
+    let should_copy_excess = excess_frame > 0
+        && groups.values().map(Group::get_unapplied_bytes).sum::<u64>() <= shared.config.max_segment_bytes;
+    let rewritten_frame = if should_copy_excess { aged_frame.max(excess_frame) } else { aged_frame };
     for group in groups.values_mut() {
         if remaining_request_count > 0 && group.request_checkpoint(shared, checkpoint_frame) {
             remaining_request_count -= 1;
         }
-        group.rewrite_unapplied_entries(shared, aged_frame);
+        group.rewrite_unapplied_entries(shared, rewritten_frame);
     }
 
     let retained_bytes = if shared.log.is_disk_full() { 0 } else { shared.config.max_retained_log_bytes };
     let retained_frame = shared.log.find_expired_frame(retained_bytes);
-    // The log for a failed replica must not take the space without which the others refuse writes and snapshots.
-    let lagging_frame = if shared.is_near_reserve {
-        retained_frame.max(shared.log.find_expired_frame(MIN_RETAINED_SEGMENT_COUNT * shared.config.max_segment_bytes))
-    } else {
-        retained_frame
-    };
     let held_frame = shared.log.find_first_held_frame(&shared.config, shared.now);
     let has_transfer = update_transfer_log_bytes(shared, groups);
     let rebuilding_bytes = retained_bytes.saturating_mul(REBUILD_RETENTION_FACTOR);
@@ -79,7 +81,7 @@ pub fn truncate_log(shared: &mut SharedGroupState, groups: &mut Groups) {
             } else if group.may_hold_last_copy(shared) {
                 retained_frame
             } else {
-                lagging_frame
+                retained_frame.max(excess_frame)
             };
             group.is_checkpointed(frame) && (frame <= expired_frame.max(unheld_frame) || group.is_replicated(frame))
         });

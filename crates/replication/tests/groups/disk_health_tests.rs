@@ -249,6 +249,28 @@ fn release_the_log_of_a_failed_voter_near_the_reserve() {
 }
 
 #[test]
+fn release_the_log_behind_an_uncommitted_entry_near_the_reserve() {
+    const MARGIN_BYTES: u64 = 1 << 30;
+    let (mut cluster, own_shard) = (Cluster::with_group(3), get_shard(9));
+    cluster.create_group(own_shard, &[A]);
+    cluster.wait_for_convergence(own_shard);
+    cluster.isolate_node(A);
+    cluster.propose_entry(A, SHARD, 100).unwrap();
+    for _ in 0..100 {
+        cluster.propose_entry(A, own_shard, 4000).unwrap();
+        cluster.advance_time(50);
+    }
+    for (spare_bytes, should_release) in [(MARGIN_BYTES / 2, false), (MARGIN_BYTES / 2 - 1, true)] {
+        cluster.update_replication(A, |replication| replication.limit_moves(spare_bytes, 0, MARGIN_BYTES));
+        cluster.advance_time(7000);
+        let log_bytes = cluster.get_process(A).unwrap().replication.get_releasable_bytes();
+        assert_eq!(log_bytes <= 3 * cluster.config.max_segment_bytes, should_release, "log_bytes={log_bytes}");
+    }
+    cluster.restart_node(A);
+    assert_eq!(cluster.get_process(A).unwrap().replication.get_unapplied_bytes(SHARD), 100);
+}
+
+#[test]
 fn pause_background_copies_while_the_slowest_voter_lags() {
     let mut cluster = Cluster::with_group(4);
     cluster.commit_entries(SHARD, 1);
