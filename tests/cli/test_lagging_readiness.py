@@ -7,7 +7,7 @@ import time
 import pytest
 
 from faults.disk_faults import describe_region, list_stores, wait_until_ready
-from harness import Cluster, assert_promise, poll_until, require_condition
+from harness import Cluster, Document, assert_promise, poll_until, require_condition
 from markers import with_trigger
 
 CLUSTER_ARGUMENTS = (
@@ -36,7 +36,7 @@ def test_store_that_waits_for_a_snapshot_is_not_ready(small_cluster: Cluster, is
     assert store.process
     store.process.send_signal(signal.SIGSTOP)
 
-    def list_replicas() -> list[dict]:
+    def list_replicas() -> list[Document]:
         shards = describe_region(small_cluster)["shards"]
         return [replica for shard in shards for replica in shard["replicas"] if replica["node"] == store.name]
 

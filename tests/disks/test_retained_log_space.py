@@ -1,4 +1,4 @@
-"""The log that stores retain for a failed replica, on disks with less spare space than that. Needs `cc` and `unshare`."""
+"""The log that stores retain for a failed replica, on disks with less spare space. Needs `cc` and `unshare`."""
 
 import os
 import shutil
@@ -18,7 +18,7 @@ WRITE_COUNT = 2 * (DISK_MIB << 20) // DOCUMENT_BYTES
 @pytest.mark.cluster_settings(arguments=(*ARGUMENTS, "--set", "raft_log.max_segment_bytes=4194304"))
 @pytest.mark.parametrize("fault", ["dead", "full_disk", "stalled_checkpoints", "control"])
 def test_log_for_a_failed_store_leaves_space_for_writes(small_cluster: Cluster, fault: str) -> None:
-    """Beside a failed store, one document can be overwritten with more bytes than the disks hold. That store then returns.
+    """Beside a failed store, one document can be overwritten with more bytes than the disks hold.
 
     Control: the same without a fault.
     """

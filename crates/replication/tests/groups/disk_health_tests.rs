@@ -255,7 +255,7 @@ fn release_the_log_behind_an_uncommitted_entry_near_the_reserve() {
     cluster.create_group(own_shard, &[A]);
     cluster.wait_for_convergence(own_shard);
     cluster.isolate_node(A);
-    cluster.propose_entry(A, SHARD, 100).unwrap();
+    let uncommitted_index = cluster.propose_entry(A, SHARD, 100).unwrap();
     for _ in 0..100 {
         cluster.propose_entry(A, own_shard, 4000).unwrap();
         cluster.advance_time(50);
@@ -267,7 +267,7 @@ fn release_the_log_behind_an_uncommitted_entry_near_the_reserve() {
         assert_eq!(log_bytes <= 3 * cluster.config.max_segment_bytes, should_release, "log_bytes={log_bytes}");
     }
     cluster.restart_node(A);
-    assert_eq!(cluster.get_process(A).unwrap().replication.get_unapplied_bytes(SHARD), 100);
+    assert_eq!(cluster.get_status(A, SHARD).unwrap().last_index, uncommitted_index);
 }
 
 #[test]
