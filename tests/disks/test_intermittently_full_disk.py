@@ -1,6 +1,7 @@
 """One store whose log and unwritten changes reach its disk's reserve between checkpoints. Needs `unshare` on PATH."""
 
 import os
+import random
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from faults.disk_faults import list_stores, mount_small_disk, wait_until_ready
-from harness import Cluster, assert_promise, require_condition
+from harness import Cluster, assert_promise, poll_until, require_condition
 from markers import with_trigger
 from outcomes import capture_status
 
@@ -24,7 +25,7 @@ LOAD_DURATION_S, MAX_HANDOVER_S = 45, 10
 def test_one_nearly_full_store_refuses_writes_only_until_its_handover(
     small_cluster: Cluster, is_triggered: bool
 ) -> None:
-    """One store has 64 MiB above `min_free_disk_bytes`, and the other two have space. Refusals end with its handover.
+    """One store has about 70 MiB above `min_free_disk_bytes` under load. Refusals end with its handover.
 
     Control: that store stays below `min_free_disk_bytes`.
     """
@@ -36,20 +37,24 @@ def test_one_nearly_full_store_refuses_writes_only_until_its_handover(
     require_condition(wait_until_ready([store]), "the store restarts")
     names = [f"user_{index}" for index in range(DATABASE_COUNT)]
     small_cluster.client.admin.command("createDatabases", names, region="us-east")
-    with (disk / "padding").open("wb") as file:
-        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - ((320 if is_triggered else 150) << 20))
+    is_leading = poll_until(lambda: store.read_metric("hearthdb_store_leaders") >= 5, 60)
+    require_condition(is_leading, "the store leads its shards again")
     deadline, refusal_times = time.monotonic() + LOAD_DURATION_S, list[float]()
 
-    def write_documents(index: int) -> None:
+    def write_documents(seed: int) -> None:
+        generator = random.Random(seed)
         while time.monotonic() < deadline:
-            index += WRITER_COUNT
-            entries, document = small_cluster.client[names[index % DATABASE_COUNT]].entries, {"_id": index % 5}
+            entries, document = small_cluster.client[generator.choice(names)].entries, {"_id": generator.randrange(5)}
             status = capture_status(entries.replace_one, document, {"body": os.urandom(DOCUMENT_BYTES)}, upsert=True)
             if status != "ok":
                 refusal_times.append(time.monotonic())
             time.sleep(0.02)
 
     with ThreadPoolExecutor(WRITER_COUNT) as executor:
-        list(executor.map(write_documents, range(WRITER_COUNT)))
+        results = executor.map(write_documents, range(WRITER_COUNT))
+        time.sleep(4)
+        with (disk / "padding").open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - ((330 if is_triggered else 150) << 20))
+        list(results)
     duration_s = max(refusal_times, default=0) - min(refusal_times, default=0)
     assert_promise(duration_s < MAX_HANDOVER_S, f"{len(refusal_times)} writes were refused over {duration_s=:.0f}")
