@@ -244,14 +244,17 @@ impl Replication {
         let worker_count = u64::from(self.shared.config.worker_count);
         // Each worker's log can grow by a whole segment at any time, which may take half of the margin.
         let margin_bytes = margin_bytes.max(self.shared.config.max_segment_bytes.saturating_mul(2 * worker_count));
+        self.shared.is_near_reserve = spare_bytes < margin_bytes / 2;
         self.shared.move_limit_bytes = (spare_bytes.checked_sub(margin_bytes))
             .map_or(0, |usable_bytes| appended_bytes + usable_bytes / (MAX_SPACE_AMPLIFICATION * worker_count));
     }
 
-    /// Returns for how long this worker has been receiving entries that were committed without it, if it still is.
+    /// Returns for how long this worker has lacked or been receiving entries that were committed without it, if it still does.
     pub fn get_catch_up_duration(&self) -> Option<std::time::Duration> {
         let shared = &self.shared;
-        (shared.now < shared.catching_up_until).then(|| shared.now - shared.catch_up_start_time)
+        let start_time = (shared.now < shared.catching_up_until).then_some(shared.catch_up_start_time);
+        let lag_start_times = self.groups.values().filter_map(|group| group.get_lag_start_time(shared));
+        lag_start_times.chain(start_time).min().map(|time| shared.now - time)
     }
 
     /// Returns whether a commit of the led `shard` needs a log that cannot grow.
@@ -425,6 +428,11 @@ impl Replication {
     /// only at entries with empty data.
     pub fn get_snapshot_metadata(&self, shard: ShardId) -> Option<SnapshotMetadata> {
         self.find_replica(shard).map(Group::get_snapshot_metadata)
+    }
+
+    /// Records that `node` has acknowledged a further part of its snapshot.
+    pub fn record_snapshot_progress(&mut self, shard: ShardId, node: NodeId) {
+        self.update_group(shard, |group, shared| group.record_snapshot_progress(shared, node));
     }
 
     pub fn finish_snapshot_transfer(&mut self, shard: ShardId, node: NodeId) {
