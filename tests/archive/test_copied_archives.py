@@ -18,9 +18,12 @@ from scenarios.archived_regions import (
 )
 
 
-@pytest.mark.parametrize("case", ["trigger", "continued", "control"])
+@pytest.mark.parametrize("case", ["trigger", "continued", "unavailable", "control"])
 def test_copy_keeps_a_database_that_has_moved_since(tmp_path: Path, case: str) -> None:
-    """The target may first continue the copy. The control deletes the originals. Only they name the second region."""
+    """The target may first continue the copy, or the second region's copy may be unreadable during the first restore.
+
+    The control deletes the original archives. Only the archive names the second region.
+    """
     archive, regions = ArchiveDirectory(tmp_path), [HOME, OTHER_REGION]
     with run_cluster(regions, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
         for region in regions:
@@ -50,6 +53,13 @@ def test_copy_keeps_a_database_that_has_moved_since(tmp_path: Path, case: str) -
             target.client.admin.command("configureRegion", HOME, archive=options)
             wait_until(lambda: len(list_objects(tmp_path / "copy", "schemas")) >= 3, "the target has listed the copy")
             flush_archives(target)
+        if case == "unavailable":
+            manifest_path = tmp_path / "copy" / OTHER_REGION / "manifest"
+            manifest_path.rename(tmp_path / "manifest")
+            manifest_path.symlink_to(manifest_path)
+            exit_status, output = run_region_restore(target, f"file://{tmp_path}/copy", key_path)
+            assert_promise(exit_status == 1 or "later" in target.client.list_database_names(), output)
+            (tmp_path / "manifest").replace(manifest_path)
         for region in regions[::-1]:
             exit_status, output = run_region_restore(
                 target, f"file://{tmp_path}/copy", key_path, region, "--to-region", HOME

@@ -19,7 +19,15 @@ from harness import (
 )
 from markers import with_trigger
 from outcomes import capture_status
-from scenarios.archived_regions import HOME, NEAR_REGIONS, OTHER_REGION, SMALL_CLUSTER, UPLOAD_DELAY_S, ArchiveDirectory
+from scenarios.archived_regions import (
+    HOME,
+    NEAR_REGIONS,
+    OTHER_REGION,
+    SMALL_CLUSTER,
+    UPLOAD_DELAY_S,
+    ArchiveDirectory,
+    flush_archives,
+)
 
 
 @pytest.mark.slow
@@ -77,6 +85,29 @@ def test_restore_the_times_after_a_move_and_a_failover_during_an_outage(tmp_path
         except OperationFailure as error:
             outcome = (error.code, (error.details or {})["errmsg"])
         assert_promise(outcome == [1], f"the restore gave {outcome}")
+
+
+@with_trigger
+def test_restore_selects_the_latest_home_or_fails(tmp_path: Path, is_triggered: bool) -> None:
+    """The database has moved and was dropped. The archive of its last region fails, except in the control."""
+    with run_cluster([HOME, OTHER_REGION], NEAR_REGIONS) as cluster:
+        archives = {region: ArchiveDirectory(tmp_path, region) for region in cluster.regions}
+        for region, archive in archives.items():
+            archive.configure_region(cluster, region)
+        database, admin = cluster.create_named_database(), cluster.client.admin
+        at_time = mark_time()
+        admin.command("moveDatabase", database.name, toRegion=OTHER_REGION)
+        cluster.client.drop_database(database.name)
+        flush_archives(cluster)
+        if is_triggered:
+            archives[OTHER_REGION].replace_link(archives[OTHER_REGION].regular_file)
+        try:
+            outcome: object = admin.command("restoreDatabase", database.name, atTime=at_time)["region"]
+        except OperationFailure as error:
+            outcome = error.code
+        assert_promise(outcome == (6 if is_triggered else OTHER_REGION), f"the restore gave {outcome}")
+        if is_triggered:
+            assert admin.command("restoreDatabase", database.name, atTime=at_time, region=HOME)["region"] == HOME
 
 
 @pytest.mark.slow

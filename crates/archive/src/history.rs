@@ -364,7 +364,7 @@ impl History {
             stream: stream.path.stream,
             cutoff,
             schema: same_database.filter_map(|stream| stream.descriptor.schema.clone()).next(),
-            latest_region: latest_stream.archive.region.clone(),
+            latest_region: if self.read_error.is_some() { String::new() } else { latest_stream.archive.region.clone() },
         })
     }
 

@@ -110,7 +110,9 @@ impl RegionReader {
         }
         let mut catalogs = Vec::from_iter(catalogs);
         catalogs.sort_by_key(|(_, (time_ms, _))| std::cmp::Reverse(*time_ms));
-        let has_archive = |url: &str, region: &str| open_archive(url, region).is_ok();
+        // A copy that is only unavailable must not be replaced by its original.
+        let has_archive =
+            |url: &str, region: &str| matches!(open_archive(url, region), Ok(_) | Err(ArchiveError::Unavailable(_)));
         let locations = select_locations((url, region), listings, candidate_regions, other_locations, has_archive);
         let mut siblings = Siblings::default();
         for location in &locations {

@@ -92,7 +92,7 @@ pub struct RestorePlan {
     pub stream: StreamId,
     pub cutoff: CommitTime,
     pub schema: Option<String>,
-    /// The region of the name's newest stream.
+    /// The region of the name's newest stream. Empty if an archive could not be read.
     pub latest_region: String,
 }
 

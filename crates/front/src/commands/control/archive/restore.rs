@@ -239,6 +239,13 @@ impl Restore {
             );
             return self.fail_command(worker, context, CommandError::new(ErrorCode::SnapshotUnavailable, message));
         }
+        if self.region.is_none() && plan.latest_region.is_empty() {
+            let message = format!(
+                "the latest home of '{}' is unknown, because another region's archive is unavailable; pass region",
+                plan.name
+            );
+            return self.fail_command(worker, context, CommandError::new(ErrorCode::HostUnreachable, message));
+        }
         let schema = self.last_drop.as_ref().map_or(plan.schema, |record| record.schema.as_deref().map(str::to_owned));
         let plan = RestorePlan { schema, ..plan };
         match plan.schema.clone().filter(|_| self.query.master_key.is_some()) {
