@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from archives import FAST_UPLOADS, list_objects, mark_time
-from harness import BINARY_PATH, assert_promise, require_condition, run_cluster, run_hearthdb, wait_until
+from harness import BINARY_PATH, Cluster, assert_promise, require_condition, run_cluster, run_hearthdb, wait_until
 from markers import with_trigger
 from scenarios.archived_regions import HOME, SMALL_CLUSTER, ArchiveDirectory, flush_archives, run_region_restore
 
@@ -64,6 +64,17 @@ def test_region_restore_reports_one_shard_without_uploads(tmp_path: Path, has_he
         assert restore_new_copy()[0] == (0 if has_head else 1)
 
 
+def has_shard_count(cluster: Cluster, archive: ArchiveDirectory, key_path: Path) -> bool:
+    """Returns whether the recorded number of shards is that of the logs. Restoring a copy without heads prints it."""
+    copy_directory = archive.objects.with_name("copy")
+    for path in list_objects(archive.objects, "manifest") + list_objects(archive.objects, "schemas"):
+        copy_path = copy_directory / path.relative_to(archive.objects)
+        copy_path.parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(path, copy_path)
+    shard_count = len(list_objects(archive.objects, "head"))
+    return f"the region's {shard_count} shards" in run_region_restore(cluster, f"file://{copy_directory}", key_path)[1]
+
+
 @pytest.mark.slow
 @pytest.mark.known_issue("The logs of a successor, or an archive of 0.4.0, hide a shard that has stopped uploading")
 @pytest.mark.parametrize("case", ["successor", "previous_release", "control"])
@@ -75,8 +86,8 @@ def test_region_restore_reports_a_hidden_shard_without_uploads(tmp_path: Path, c
     is_previous = case == "previous_release"
     with run_cluster([HOME], arguments, binary=os.environ["HEARTHDB_0_4_0"] if is_previous else BINARY_PATH) as source:
         archive.configure_region(source)
-        wait_until(lambda: is_previous or list_objects(archive.objects, "schemas"), "the schemas are uploaded")
         flush_archives(source)
+        wait_until(lambda: is_previous or has_shard_count(source, archive, key_path), "all shards are counted")
         earlier_heads = {path: path.read_bytes() for path in list_objects(archive.objects, "head")}
         source.create_named_database().entries.insert_one({})
         at_time = mark_time()
