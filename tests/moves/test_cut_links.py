@@ -7,10 +7,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from pymongo.collection import Collection
 
 from control import find_catalog_leader
 from faults.network import ProxiedNetwork
-from harness import PASSWORD, REGIONS, Cluster, assert_promise, poll_until, require_condition
+from harness import PASSWORD, REGIONS, Cluster, Document, assert_promise, poll_until, require_condition
 from outcomes import capture_status
 
 SLOW_REGION = REGIONS[2]
@@ -136,25 +137,66 @@ def test_write_redirected_to_a_cut_off_region(small_cluster: Cluster, has_stale_
     assert_promise(getattr(status, "code", None) == 133, f"status={status}")
 
 
+def heal_onto_slow_link(cluster: Cluster, schema_count: int, bytes_per_second: int) -> Collection[Document]:
+    """Makes `SLOW_REGION` miss `schema_count` schemas of 400 KB, and returns a collection of that region."""
+    network, admin = SlowInboundNetwork(cluster), cluster.client.admin
+    entries = cluster.create_database(SLOW_REGION).entries
+    entries.insert_one({})
+    cluster.isolate_target(SLOW_REGION)
+    time.sleep(MIN_PARTITION_S)
+    for index in range(schema_count):
+        validator = {"note": {"$ne": secrets.token_hex(200_000)}}
+        admin.command("applySchema", f"schema_{index}", collections={"entries": {"validator": validator}})
+    network.is_slow, network.bytes_per_second = True, bytes_per_second
+    cluster.heal_network()
+    return entries
+
+
+def wait_for_catch_up(cluster: Cluster, entries: Collection[Document]) -> bool:
+    def has_caught_up() -> bool:
+        regions = cluster.client.admin.command("describeCatalog")["regions"]
+        return all(not any(region["lag"].values()) for region in regions) and capture_status(entries.find_one) == "ok"
+
+    return poll_until(has_caught_up, 120, 0.5)
+
+
 @pytest.mark.slow
 @pytest.mark.cluster_settings(region_count=3)
 def test_region_loads_large_schemas_on_a_very_slow_link(small_cluster: Cluster) -> None:
     """A region that has missed three schemas of 400 KB serves again at 50 KB/s, where one of them takes 8 s."""
-    network, admin = SlowInboundNetwork(small_cluster), small_cluster.client.admin
-    entries = small_cluster.create_database(SLOW_REGION).entries
-    entries.insert_one({})
-    small_cluster.isolate_target(SLOW_REGION)
-    time.sleep(MIN_PARTITION_S)
-    for index in range(3):
-        validator = {"note": {"$ne": secrets.token_hex(200_000)}}
-        admin.command("applySchema", f"schema_{index}", collections={"entries": {"validator": validator}})
-    network.is_slow, network.bytes_per_second = True, 50_000
-    small_cluster.heal_network()
+    assert wait_for_catch_up(small_cluster, heal_onto_slow_link(small_cluster, 3, 50_000))
 
-    def has_caught_up() -> bool:
-        regions = admin.command("describeCatalog")["regions"]
-        return all(not any(region["lag"].values()) for region in regions) and capture_status(entries.find_one) == "ok"
 
-    is_serving = poll_until(has_caught_up, 120, 0.5)
-    print(f"received_kib={network.limited_byte_count >> 10}")
-    assert is_serving
+@pytest.mark.slow
+@pytest.mark.known_issue("A link between regions carries less than about 22 KB/s")
+@pytest.mark.cluster_settings(region_count=3)
+@pytest.mark.parametrize("bytes_per_second", [15_000, 50_000], ids=["trigger", "control"])
+def test_region_loads_a_schema_below_the_segment_rate(small_cluster: Cluster, bytes_per_second: int) -> None:
+    """A region that has missed one schema of 400 KB serves again at 15 KB/s, where it takes 27 s.
+
+    Control: a segment of 64 KiB arrives within the 3 s after which its connection is closed.
+    """
+    entries = heal_onto_slow_link(small_cluster, 1, bytes_per_second)
+    assert_promise(wait_for_catch_up(small_cluster, entries), f"a local read gives {capture_status(entries.find_one)}")
+
+
+@pytest.mark.slow
+@pytest.mark.cluster_settings(region_count=3)
+@pytest.mark.parametrize("schema_count", [6, 0], ids=["trigger", "control"])
+def test_user_commands_beside_a_lagging_region(small_cluster: Cluster, schema_count: int) -> None:
+    """The other regions drop users and apply schemas while one region, which responds, catches up at 50 KB/s.
+
+    Control: the same link, and nothing to catch up.
+    """
+    heal_onto_slow_link(small_cluster, schema_count, 50_000)
+    admin = small_cluster.client.admin
+    admin.command("createUser", "reader", pwd=PASSWORD, roles=[])
+
+    def is_region_reachable() -> bool:
+        return all(region["isReachable"] for region in admin.command("describeCatalog")["regions"])
+
+    require_condition(poll_until(is_region_reachable, 30), f"{SLOW_REGION} responds to the catalog")
+    status = capture_status(admin.command, "dropUser", "reader")
+    assert_promise(status == "ok", f"dropUser: {status}")
+    status = capture_status(admin.command, "applySchema", "journal", collections={"entries": {}})
+    assert_promise(status == "ok", f"applySchema: {status}")

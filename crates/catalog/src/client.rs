@@ -9,7 +9,7 @@ mod lookups;
 mod proof;
 mod route_cache;
 
-pub use proof::{MAX_PROOF_AGE, POLL_INTERVAL};
+pub use proof::{LOCAL_DIRECTORY_TIMEOUT, MAX_PROOF_AGE, POLL_INTERVAL};
 pub use route_cache::RouteCache;
 
 use caches::Caches;

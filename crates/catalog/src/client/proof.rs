@@ -17,7 +17,7 @@ pub const MAX_PROOF_AGE: Duration = Duration::from_secs(8);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LOCAL_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without a proof from the local directory, the front also polls the other regions.
-const LOCAL_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(3);
+pub const LOCAL_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_GENERATION_AGE: Duration = Duration::from_secs(5);
 
 struct Poll {

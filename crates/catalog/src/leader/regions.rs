@@ -8,7 +8,7 @@
 use super::recovery::divergence_merge::DivergenceMerge;
 use super::state::{Metadata, State};
 use super::tasks::Tasks;
-use crate::client::POLL_INTERVAL;
+use crate::client::{LOCAL_DIRECTORY_TIMEOUT, POLL_INTERVAL};
 use crate::quorum::{find_majority_among, find_majority_value};
 use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_protocol::catalog::{
@@ -29,6 +29,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A directory that has been unresponsive for this long does not delay acknowledgements of the control feed.
 const SLOW_DIRECTORY_TIMEOUT: Duration = Duration::from_millis(750);
+/// Nor does one that has lacked a change of the majority for this long. Its fronts then poll the other regions.
+const LAGGING_DIRECTORY_TIMEOUT: Duration = LOCAL_DIRECTORY_TIMEOUT;
 const SHARD_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// Per feed and region. A directory that confirms its pushes more slowly pulls the further batches at its own pace.
 const MAX_UNCONFIRMED_PUSH_BYTES: usize = 2 << 20;
@@ -75,6 +77,8 @@ struct RegionLink {
     push_windows: PerFeed<PushWindow>,
     /// When the oldest push since the last response was sent.
     unresponsive_start_time: Option<Instant>,
+    /// A control sequence that the directory lacks, and a time at which a majority held it.
+    missing_control_sequence: Option<(u64, Instant)>,
     open_shards: Vec<ShardId>,
     assigned_database_count: usize,
     shard_call: Option<CallId>,
@@ -84,6 +88,14 @@ struct RegionLink {
 impl RegionLink {
     fn get_unresponsive_duration(&self, now: Instant) -> Duration {
         now - self.unresponsive_start_time.unwrap_or(now)
+    }
+
+    /// Returns how long the directory has lacked one change that a majority holds. That holds `majority_sequence` now.
+    fn update_control_lag(&mut self, majority_sequence: u64, now: Instant) -> Duration {
+        let is_missing = |(sequence, _): &(u64, Instant)| self.sequences.control < *sequence;
+        self.missing_control_sequence =
+            self.missing_control_sequence.into_iter().chain([(majority_sequence, now)]).find(is_missing);
+        self.missing_control_sequence.map_or(Duration::ZERO, |(_, time)| now - time)
     }
 
     fn record_position(&mut self, applied: &Metadata, region: RegionId, position: DirectoryPosition) {
@@ -291,7 +303,7 @@ impl Regions {
 
     /// Advances `get_acknowledged_control_sequence`, and returns when to call again.
     ///
-    /// Safety needs only the majority. Waiting also for the other responsive directories, and for their fronts to poll,
+    /// Safety needs only the majority. Waiting also for the other directories that keep up, and for their fronts to poll,
     /// means that without faults a new password or schema is in effect everywhere when its command returns.
     pub fn acknowledge_control_changes(&mut self, applied: &Metadata, now: Instant) -> Option<Instant> {
         let regions = &applied.topology.regions;
@@ -302,12 +314,16 @@ impl Regions {
         if find_majority_among(previous_regions.iter(), get_sequence)
             .is_none_or(|sequence| sequence >= applied.region_addition_sequence)
         {
-            let responsive_links = self
-                .links
-                .values()
-                .filter(|link| link.merge.is_none() && link.get_unresponsive_duration(now) < SLOW_DIRECTORY_TIMEOUT);
             let majority_sequence = find_majority_value(&applied.topology, get_sequence).unwrap_or(0);
-            let sequence = responsive_links.map(|link| link.sequences.control).fold(majority_sequence, u64::min);
+            let mut sequence = majority_sequence;
+            for link in self.links.values_mut() {
+                if link.update_control_lag(majority_sequence, now) < LAGGING_DIRECTORY_TIMEOUT
+                    && link.merge.is_none()
+                    && link.get_unresponsive_duration(now) < SLOW_DIRECTORY_TIMEOUT
+                {
+                    sequence = sequence.min(link.sequences.control);
+                }
+            }
             let last_entry = self.replicated_control_sequences.back();
             if sequence > last_entry.map_or(self.acknowledged_control_sequence, |(_, sequence)| *sequence) {
                 self.replicated_control_sequences.push_back((now + POLL_INTERVAL * 3 / 2, sequence));
