@@ -5,13 +5,15 @@
 
 #![allow(unsafe_code)]
 
+mod huge_pages;
 mod prefault;
 
-use hearthdb_storage::{HeapMeter, MIN_PROCESS_BYTES};
+use hearthdb_storage::{HeapMeter, MIN_PROCESS_BYTES, compute_max_allocated_bytes};
+use huge_pages::HugePageLimit;
 use prefault::Prefaulter;
 use std::ffi::{CStr, c_char, c_uint};
 use std::ptr::null_mut;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tikv_jemalloc_sys::mallctl;
 
 #[global_allocator]
@@ -32,7 +34,9 @@ static OPTIONS: &c_char = {
 /// 4096 is `MALLCTL_ARENAS_ALL`.
 const PURGE_ALL_ARENAS: &CStr = c"arena.4096.purge";
 const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// `read_allocated_bytes` takes about 0.5 ms, so it runs this rarely while the resident size hardly changes.
+/// While the process is near its budget.
+const POLLS_PER_CHECK: u32 = 5;
+/// `read_heap_usage` takes about 0.5 ms, so it runs this rarely while the resident size hardly changes.
 const MAX_CHECKS_PER_MEASUREMENT: u32 = 20;
 
 /// Gives the calling thread its own arena, so that it does not wait for a lock that a preempted job thread holds.
@@ -60,20 +64,31 @@ fn purge_free_pages() {
     assert_eq!(error_code, 0, "cannot purge the arenas");
 }
 
-/// Returns the bytes of the pages that hold allocations.
-fn read_allocated_bytes() -> usize {
-    let (mut epoch, mut active_bytes, mut size) = (1_u64, 0_usize, size_of::<usize>());
-    // SAFETY: Writing a `uint64_t` to the first control refreshes the statistics, and the second has the type `size_t`.
-    let is_read = unsafe {
-        mallctl(c"epoch".as_ptr(), null_mut(), null_mut(), (&raw mut epoch).cast(), size_of::<u64>()) == 0
-            && mallctl(c"stats.active".as_ptr(), (&raw mut active_bytes).cast(), &raw mut size, null_mut(), 0) == 0
-    };
-    assert!(is_read, "cannot read the allocator's statistics");
-    active_bytes
+struct HeapUsage {
+    /// The pages that hold allocations.
+    allocated_bytes: usize,
+    /// Those, the allocator's metadata, and the free pages that it has not purged.
+    known_bytes: usize,
 }
 
-/// Starts a thread that returns free pages to the kernel without the delay whenever the process exceeds `budget_bytes`
-/// by an eighth. Full caches alone reach the budget, and purging then would cause page faults at all times. So would
+fn read_heap_usage() -> HeapUsage {
+    let mut epoch = 1_u64;
+    // SAFETY: Writing a `uint64_t` to this control refreshes the statistics.
+    let error_code =
+        unsafe { mallctl(c"epoch".as_ptr(), null_mut(), null_mut(), (&raw mut epoch).cast(), size_of::<u64>()) };
+    assert_eq!(error_code, 0, "cannot refresh the allocator's statistics");
+    let [allocated_bytes, known_bytes] = [c"stats.active", c"stats.resident"].map(|name| {
+        let (mut value, mut size) = (0_usize, size_of::<usize>());
+        // SAFETY: Both controls have the type `size_t`.
+        let error_code = unsafe { mallctl(name.as_ptr(), (&raw mut value).cast(), &raw mut size, null_mut(), 0) };
+        assert_eq!(error_code, 0, "cannot read {name:?} of the allocator");
+        value
+    });
+    HeapUsage { allocated_bytes, known_bytes }
+}
+
+/// Starts a thread that returns free pages to the kernel without the delay whenever the process exceeds
+/// `compute_purge_threshold`. Full caches alone reach the budget, and purging then would cause page faults at all times. So would
 /// a budget below `MIN_PROCESS_BYTES`, which therefore counts as that.
 ///
 /// An arena reuses only its own free pages, so within the delay a store would grow to the sum of the peaks of all arenas.
@@ -81,6 +96,7 @@ fn read_allocated_bytes() -> usize {
 pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
     let (mut measured_resident_bytes, mut skipped_check_count) = (0, 0);
     let mut prefaulter = Prefaulter::new(budget_bytes);
+    let mut huge_page_limit = HugePageLimit::new(budget_bytes);
     let budget_bytes = budget_bytes.max(MIN_PROCESS_BYTES);
     start_memory_thread(budget_bytes, move || {
         prefaulter.refill_reserves();
@@ -89,26 +105,55 @@ pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
         if resident_bytes.abs_diff(measured_resident_bytes) > budget_bytes / 64
             || skipped_check_count >= MAX_CHECKS_PER_MEASUREMENT
         {
-            meter.set_allocated_bytes(read_allocated_bytes());
+            let HeapUsage { allocated_bytes, known_bytes } = read_heap_usage();
+            if let Some(is_disabled) = huge_page_limit.record_usage(resident_bytes, known_bytes, Instant::now()) {
+                // A kernel without the control has no transparent huge pages.
+                let result = rustix::thread::disable_transparent_huge_pages(is_disabled);
+                tracing::debug!(is_disabled, resident_bytes, known_bytes, ?result, "changed the use of huge pages");
+            }
+            meter.set_allocated_bytes(allocated_bytes);
+            metrics::gauge!("hearthdb_process_allocated_bytes").set(allocated_bytes as f64);
             (measured_resident_bytes, skipped_check_count) = (resident_bytes, 0);
         }
         Some(resident_bytes)
     });
 }
 
+/// Returns 9/8 of the budget, or less where the caches of a small one leave more space for bursts.
+fn compute_purge_threshold(budget_bytes: usize) -> usize {
+    let free_page_bytes = budget_bytes / 40 * 9;
+    budget_bytes.saturating_add(budget_bytes / 8).min(compute_max_allocated_bytes(budget_bytes) + free_page_bytes)
+}
+
+/// Sleeps for `RESIDENT_CHECK_INTERVAL`, or until the process exceeds `threshold_bytes`. One statement can allocate
+/// 100 MiB within that interval.
+fn wait_for_threshold(threshold_bytes: usize) {
+    for _ in 0..POLLS_PER_CHECK {
+        std::thread::sleep(RESIDENT_CHECK_INTERVAL / POLLS_PER_CHECK);
+        if hearthdb_runtime::read_resident_bytes().is_some_and(|resident_bytes| resident_bytes > threshold_bytes) {
+            return;
+        }
+    }
+}
+
 fn start_memory_thread(budget_bytes: usize, mut read_resident_bytes: impl FnMut() -> Option<usize> + Send + 'static) {
     let check_periodically = move || {
-        let min_threshold_bytes = budget_bytes.saturating_add(budget_bytes / 8);
+        let min_threshold_bytes = compute_purge_threshold(budget_bytes);
         let mut threshold_bytes = min_threshold_bytes;
         loop {
             // The read fails while the process has no free file descriptor.
-            if read_resident_bytes().is_some_and(|resident_bytes| resident_bytes > threshold_bytes) {
+            let resident_bytes = read_resident_bytes().unwrap_or(0);
+            if resident_bytes > threshold_bytes {
                 purge_free_pages();
                 threshold_bytes = read_resident_bytes().unwrap_or(0) + budget_bytes / 16;
             }
             // While live memory exceeds the budget, purging at every check would only cause page faults.
             threshold_bytes = (threshold_bytes - threshold_bytes / 1024).max(min_threshold_bytes);
-            std::thread::sleep(RESIDENT_CHECK_INTERVAL);
+            if resident_bytes > budget_bytes / 4 * 3 {
+                wait_for_threshold(threshold_bytes);
+            } else {
+                std::thread::sleep(RESIDENT_CHECK_INTERVAL);
+            }
         }
     };
     std::thread::Builder::new().name("memory".to_owned()).spawn(check_periodically).expect("cannot start a thread");
