@@ -172,7 +172,8 @@ def test_old_catalog_disk_with_a_truncated_restart(small_cluster: Cluster, is_tr
     cluster.restart_nodes(*names)
     run_init(find_config_path(cluster.directory), "--catalog")
     wait_until_serving(cluster)
-    create_databases(cluster.client, [f"later_{index}" for index in range(5)])
+    create_databases(cluster.client, [f"later_{index}" for index in range(50)])
+    time.sleep(ERASURE_DEADLINE_S)
 
     cluster.kill_nodes(*names)
     shutil.rmtree(nodes[-1].data_dir)
