@@ -11,4 +11,4 @@
 **Test.** `elect_no_replica_whose_log_lacks_the_commits_of_a_restarted_majority`, with a first history of 1,000 entries.
 
 **Cost.** None. Commits before that last change cannot be told from those of a majority on old disks of the same history, so the candidate still wins. That needs a
-stored id of the group's founding.
+stored id of the group's founding. `test_old_catalog_disk_with_a_truncated_restart` shows it.

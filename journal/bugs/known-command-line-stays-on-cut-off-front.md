@@ -11,4 +11,4 @@ host is tried last for 60 s, and a command outside a transaction goes to the nex
 
 **Test.** `test_backup_and_restore_beside_failed_front`.
 
-**Cost.** One round trip per connection. For its first 8 s a cut-off front has a proof, and is not recognized.
+**Cost.** One round trip per connection. A cut that begins during a command needed [a second fix](front-cut-off-during-a-backup.md).

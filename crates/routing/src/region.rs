@@ -79,6 +79,11 @@ impl Region {
         self.failed_round_count <= MAX_FAILED_ROUND_COUNT
     }
 
+    /// Returns whether the region is at least halfway to becoming unreachable.
+    pub fn is_unresponsive(&self) -> bool {
+        self.failed_round_count > MAX_FAILED_ROUND_COUNT / 2
+    }
+
     pub fn may_be_restarting(&self) -> bool {
         !self.is_reachable() && self.failed_round_count <= MAX_RESTART_ROUND_COUNT
     }

@@ -375,6 +375,13 @@ impl<T> Router<T> {
         self.regions.iter().any(|known| !known.is_reachable() && self.topology.get_region(known.id).is_some())
     }
 
+    /// Returns whether a region or the catalog is unreachable, and no region responds. After a cut, they become
+    /// unreachable a few rounds apart.
+    pub fn is_losing_all_regions(&self) -> bool {
+        let mut data_regions = self.regions.iter().filter(|known| self.topology.get_region(known.id).is_some());
+        self.regions.iter().any(|known| !known.is_reachable()) && data_regions.all(Region::is_unresponsive)
+    }
+
     /// Returns whether `region` is unreachable, but for no longer than a restart of its stores takes.
     pub fn may_region_be_restarting(&self, region: RegionId) -> bool {
         self.regions.iter().any(|known| known.id == region && known.may_be_restarting())

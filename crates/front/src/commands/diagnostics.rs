@@ -43,9 +43,18 @@ impl FrontWorker {
         _: &Command<'_>,
     ) -> ReplyFields {
         let has_proof = self.directory.has_revocation_proof(self.now);
+        let is_cut_off = match self.isolation.is_isolated() {
+            // Not while the front holds requests for a restart of the stores.
+            true => self.isolation.count_ended_redirections().is_none(),
+            false => self.router.is_losing_all_regions(),
+        };
         let user = match self.find_connection(request).map(|connection| &connection.login) {
             Some(Login::Active(_)) if !has_proof => {
                 return Err(Failure::for_outage(request.kind, MISSING_PROOF_CAUSE).error);
+            }
+            // The command line tells a cut-off front from a cut-off region by this error.
+            Some(Login::Active(_)) if is_cut_off => {
+                return Err(Failure::for_outage(request.kind, "this front reaches no region").error);
             }
             Some(Login::Active(user)) => Some(user),
             Some(Login::Revoked) => return Err(build_revoked_failure().error),
