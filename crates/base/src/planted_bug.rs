@@ -56,6 +56,8 @@ define_planted_bugs! {
     NoClaimConflict,
     /// A front reports the abort of a transaction while another front's lease still lets that commit it.
     NoLeaseWait,
+    /// The end of a transaction's or a commit's priority wakes no task.
+    NoWakeUp,
 }
 
 impl std::str::FromStr for PlantedBug {

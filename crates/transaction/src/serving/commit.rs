@@ -48,7 +48,7 @@ impl ServingCopy {
             (progress.id, Some(id.session)),
             &open.read_write_set.writes,
             true,
-            shard.now,
+            shard,
         )?;
         // Without concurrent commits, the transaction's snapshot is still the newest state.
         let is_current = !open.is_repaired
