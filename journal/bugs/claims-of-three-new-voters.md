@@ -23,7 +23,7 @@
 
 ## What remains
 
-- After the fix, 3 of 200 runs without the trace and 0 of 192 with it failed at 16 in parallel. At 24 in parallel, 2 of the first 102 failed.
+- After the fix, 3 of 200 runs without the trace and 0 of 192 with it failed at 16 in parallel. At 24 in parallel, 2 of 200 failed.
   No traced recovery ended with a short coverage. In both traced failures no majority of the voters had counted within `ROUND_TIMEOUT`,
   and the only incomplete responder was a store outside the partition, which answers the broadcast with `Missing`. The trace does not
   show whether the voters stalled or new epochs discarded their responses. Ignoring that store would add about 0.5 s and turn the 251
