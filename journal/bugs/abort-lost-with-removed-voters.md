@@ -22,7 +22,7 @@
 | Release 0.4.0 | 2 of 2 | 5 |
 | A region that has grown from 3 stores to 5, with only `decommissionStore` | 2 of 2 that reported a result | 7 |
 
-Seven more runs of the last variant were stopped after 40 to 70 s. In two further ones the shards had 3 replicas after 12 s, but still
+Eight more runs of the last variant were stopped after 40 to 70 s. In two further ones the shards had 3 replicas after 12 s, but still
 waited for a transfer of leadership, which `wait_for_members` also awaits. The cause of that wait is unknown.
 
 ## Proposed fix, not tried
