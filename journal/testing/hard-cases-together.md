@@ -1,8 +1,8 @@
 # The three hard cases together
 
 Every run of [`scripts/benchmark_limits.py`](../../docs/operations/benchmark.md#the-hard-cases-together), except the two small ones of its test.
-All used the quick profile, and 9 cores for the servers and the generators together. Builds and tests shared those cores, and the machine of 32 cores had a load average of 50 to 270.
-So the rates and latencies say little, and the offered load was not always reached.
+Runs 1 to 11 used the quick profile, and 9 cores for the servers and the generators together. Builds and tests shared those cores, and the machine of 32 cores had a load average of 50 to 270.
+So the rates and latencies say little, and the offered load was not always reached. The load average of runs 12 and 13 was not recorded.
 
 | Run | Build | Seconds | Tenfold | Result | Store, MiB of 1,280 | Longest pause, ms | Lag growth, s | Recovery, s | Steady arrivals lost in the generator's queue |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -17,6 +17,8 @@ So the rates and latencies say little, and the offered load was not always reach
 | 9 | The same | 600 | | Passed | 853 | 1,410 | 0 | 0 | 4% |
 | 10 | The same | 600 | | Passed | 828 | 2,550 | 2 | 0 | 19% |
 | 11 | The same | 600 | `snapshots` | **Failed** | 667 | No report | 0 | 0 | Nearly all, by the streams' events |
+| 12 | 2a496928 | 600 | | Passed | 955 | 2,010 | 0 | 0 | 562 transactions |
+| 13 | The same | 600 | `snapshots` | Passed | 1,113 | 1,920 | 1 | 0 | 4,681 transactions |
 
 ## Findings
 
