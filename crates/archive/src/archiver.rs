@@ -59,6 +59,9 @@ pub struct ShardFormat {
     pub record_keyspace: KeyspaceId,
     /// Reads a page of `record_keyspace`, from a database on. Blocks.
     pub list_copies: fn(&dyn Snapshot, DatabaseId, usize) -> Result<CopyPage, ReadError>,
+    /// Returns whether a database's record in `record_keyspace` has not been compared with the catalog since the quorum
+    /// override of that term. Blocks.
+    pub is_copy_unchecked: fn(&dyn Snapshot, DatabaseId, u64) -> Result<bool, ReadError>,
     /// Adapts an archived row, given as a key and a value, to a new database. Returns the reason if it cannot.
     pub adapt_row: fn(&RestorePlan, &RestoreSchemas, &[u8], &mut Bytes) -> Result<(), String>,
     /// The key of a restored database's `RestoreSource`. It is not archived.

@@ -135,7 +135,7 @@ fn read_heads(bucket: &Bucket, logs: impl IntoIterator<Item = LogId>) -> Result<
     Ok(logs.into_iter().zip(heads).filter_map(|(log, head)| Some((log, head?))).collect())
 }
 
-fn list_streams(bucket: &Bucket, name: &str) -> Result<BTreeMap<StreamPath, StreamObjects>> {
+pub(crate) fn list_streams(bucket: &Bucket, name: &str) -> Result<BTreeMap<StreamPath, StreamObjects>> {
     Ok(StreamObjects::group_paths(&bucket.store.list_objects(&build_database_path(&bucket.master_key, name))?))
 }
 

@@ -63,7 +63,7 @@ impl LogOwners {
         Ok(Self { owners, damaged_owners })
     }
 
-    fn find_writer(&self, log: LogId) -> Option<&[u64]> {
+    pub fn find_writer(&self, log: LogId) -> Option<&[u64]> {
         self.owners.get(&log).map(|owner| &owner.writer_nonces[..]).filter(|nonces| !nonces.is_empty())
     }
 

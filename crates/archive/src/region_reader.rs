@@ -11,7 +11,7 @@ use crate::object_store::{Bucket, ObjectStoreFactory};
 use crate::ownership::LogOwners;
 use crate::restore::{RestoreReader, RestoreSource};
 use crate::retention::{list_logs, read_expired_time, read_log_objects, split_results};
-use crate::siblings::{Siblings, select_locations};
+use crate::siblings::{SiblingStreams, Siblings, select_locations};
 use crate::undated::{UndatedPeriods, read_undated_periods};
 use crate::user_pages::{build_placeholder_user, list_pages, read_page};
 use hearthdb_base::{CommitTime, DatabaseId};
@@ -266,7 +266,7 @@ impl RegionReader {
             let other_count =
                 streams.iter().rposition(|stream| stream.descriptor.name != name).map_or(0, |index| index + 1);
             let is_in_sibling = sibling_directories.contains(&streams[other_count].path.directory);
-            let sibling_streams = if is_in_sibling { self.siblings.read_streams(&name) } else { Vec::new() };
+            let sibling_streams = if is_in_sibling { self.siblings.read_streams(&name) } else { Default::default() };
             let state = self.find_state(&name, streams.split_off(other_count), sibling_streams, point).transpose();
             databases.extend(state.map(|state| ArchivedDatabase { name, state }));
         }
@@ -294,6 +294,22 @@ impl RegionReader {
         })
     }
 
+    /// Returns whether the cluster that has written `stream` has given its name to another region's database after the
+    /// log's last upload. In the target cluster, the restore may be meant to replace that one with the lost database.
+    fn is_superseded_elsewhere(&self, stream: &Stream, sibling_streams: &[Stream]) -> bool {
+        let log = stream.path.log;
+        let Some(writer_nonces) = self.owners.find_writer(log).filter(|_| !self.is_target_log(log)) else {
+            return false;
+        };
+        // Ids are ordered within a cluster, and times across shards only up to the error of a clock.
+        sibling_streams.iter().any(|other| {
+            other.descriptor.database > stream.descriptor.database
+                && other.get_last_time() > stream.get_last_time()
+                && other.descriptor.start > stream.descriptor.start
+                && self.siblings.is_written_by(other.path.log, writer_nonces)
+        })
+    }
+
     fn build_state(
         &self,
         history: &History,
@@ -317,7 +333,7 @@ impl RegionReader {
         &self,
         name: &str,
         streams: Vec<Stream>,
-        sibling_streams: Vec<Stream>,
+        SiblingStreams { streams: sibling_streams, unreadable_epochs }: SiblingStreams,
         point: RestorePoint,
     ) -> Result<Option<ArchivedState>> {
         let head_error = streams.iter().find_map(|stream| self.damaged_heads.get(&stream.path.log));
@@ -347,11 +363,23 @@ impl RegionReader {
             (_, Some(error)) => return Err(error.clone()),
             (result, None) => result?,
         };
-        let Stream { descriptor, end, .. } = history.get_stream(&plan);
+        let stream @ Stream { descriptor, end, .. } = history.get_stream(&plan);
         let database = descriptor.database;
         // This archive has failed before it could record the move.
         if iterate_copies(database, plan.stream.epoch + 1).any(has_started) {
             return Ok(None);
+        }
+        if matches!(point, RestorePoint::Latest) {
+            if self.is_superseded_elsewhere(stream, &sibling_streams) {
+                return Ok(None);
+            }
+            if let Some((_, error)) = unreadable_epochs.iter().find(|(epoch, _)| *epoch > plan.stream.epoch) {
+                return Err(ArchiveError::NotCovered(format!(
+                    "it may have moved to another region, whose copy cannot be read: {error}; --at {} with its name \
+                     restores this region's last state",
+                    format_time(plan.cutoff.to_unix_ms() - 1)
+                )));
+            }
         }
         // A stream lacks its schema if the directory had no route at its first upload.
         if plan.schema.is_none()

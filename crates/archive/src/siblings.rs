@@ -1,11 +1,12 @@
 //! The other regions' archives, which tell the restore of a region what has become of the databases that have left it.
 
-use crate::error::Result;
-use crate::history::{Stream, read_streams};
+use crate::error::{ArchiveError, Result};
+use crate::history::{Stream, list_streams, read_streams};
 use crate::layout::{LogHead, StreamPath};
 use crate::object_store::Bucket;
+use crate::ownership::LogOwners;
 use crate::retention::{list_logs, read_log_objects};
-use hearthdb_protocol::archive::RegionArchive;
+use hearthdb_protocol::archive::{LogId, RegionArchive};
 use std::collections::BTreeSet;
 
 /// A URL and a region.
@@ -41,6 +42,15 @@ pub(crate) fn select_locations(
 struct Sibling {
     archive: RegionArchive,
     bucket: Bucket,
+    owners: LogOwners,
+}
+
+/// What the other regions' archives have of one name.
+#[derive(Default)]
+pub(crate) struct SiblingStreams {
+    pub streams: Vec<Stream>,
+    /// For each archive whose streams can only be listed, their highest epoch and the error.
+    pub unreadable_epochs: Vec<(u64, ArchiveError)>,
 }
 
 #[derive(Default)]
@@ -51,8 +61,10 @@ pub(crate) struct Siblings {
 impl Siblings {
     /// Fails if the archive cannot be read.
     pub fn add_archive(&mut self, archive: RegionArchive, bucket: Bucket) -> Result {
-        read_log_objects::<LogHead>(&bucket, &list_logs(&bucket)?, "head")?;
-        self.siblings.push(Sibling { archive, bucket });
+        let logs = list_logs(&bucket)?;
+        read_log_objects::<LogHead>(&bucket, &logs, "head")?;
+        let owners = LogOwners::read_owners(&bucket, &logs)?;
+        self.siblings.push(Sibling { archive, bucket, owners });
         Ok(())
     }
 
@@ -62,12 +74,25 @@ impl Siblings {
         paths.flatten().filter_map(|path| Some(StreamPath::parse_path(&path)?.0.directory)).collect()
     }
 
-    /// Omits the streams of an archive that cannot be read.
-    pub fn read_streams(&self, name: &str) -> Vec<Stream> {
-        self.siblings
-            .iter()
-            .flat_map(|sibling| read_streams(&sibling.bucket, &sibling.archive, name))
-            .flatten()
-            .collect()
+    /// Omits an archive that cannot be listed.
+    pub fn read_streams(&self, name: &str) -> SiblingStreams {
+        let mut result = SiblingStreams::default();
+        for Sibling { archive, bucket, .. } in &self.siblings {
+            match read_streams(bucket, archive, name) {
+                Ok(streams) => result.streams.extend(streams),
+                Err(error) => {
+                    let streams = list_streams(bucket, name).into_iter().flatten();
+                    let published_streams = streams.filter(|(_, objects)| objects.is_published());
+                    let max_epoch = published_streams.map(|(path, _)| path.stream.epoch).max();
+                    result.unreadable_epochs.extend(max_epoch.map(|epoch| (epoch, error)));
+                }
+            }
+        }
+        result
+    }
+
+    /// Returns whether the cluster with `history_nonces` is known to have written `log`.
+    pub fn is_written_by(&self, log: LogId, history_nonces: &[u64]) -> bool {
+        self.siblings.iter().any(|sibling| sibling.owners.is_written_by(log, history_nonces) == Some(true))
     }
 }

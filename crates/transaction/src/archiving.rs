@@ -51,6 +51,11 @@ fn list_copies(records: &dyn Snapshot, first_database: DatabaseId, max_count: us
     Ok((page.records.iter().filter_map(|(id, record)| list_copy(*id, record)).collect(), page.next_database))
 }
 
+fn is_copy_unchecked(records: &dyn Snapshot, database: DatabaseId, override_term: u64) -> Result<bool, ReadError> {
+    let value = records.get(&DatabaseRecord::build_key(database), ReadMode::Blocking)?;
+    Ok(DatabaseRecord::decode_record(value.as_deref())?.is_unchecked(override_term))
+}
+
 fn adapt_row(plan: &RestorePlan, schemas: &RestoreSchemas, key: &[u8], value: &mut Bytes) -> Result<(), String> {
     if key == METADATA_KEY {
         *value = adapt_restored_definitions(
@@ -98,6 +103,7 @@ impl ShardState {
             let format = ShardFormat {
                 record_keyspace: RECORD_KEYSPACE,
                 list_copies,
+                is_copy_unchecked,
                 adapt_row,
                 source_key: RESTORE_SOURCE_KEY,
                 find_new_ttl,

@@ -3,6 +3,9 @@
 //! A round seals the spool, reads which streams are new, queries the directory whether those have their names, and
 //! uploads. Its last proposal drops the uploaded spools. A round that fails, or whose term ends, changes nothing and is
 //! repeated.
+//!
+//! A quorum override can revive a dropped database together with its route in the directory. So the stream of such a copy
+//! stays unpublished until the shard has compared it with the catalog.
 
 use super::bases::DatabaseSize;
 use super::configuration::start_lookup;
@@ -39,6 +42,8 @@ struct RoundInput {
     unpublished_streams: Vec<(StreamId, Descriptor)>,
     /// The key at which the next page of them starts.
     next_key: Option<Vec<u8>>,
+    /// The page omits streams whose copies are unchecked after a quorum override.
+    has_unchecked_copies: bool,
     /// The copies without a stream in one page of the shard's records.
     copies: Vec<ListedCopy>,
     next_database: Option<DatabaseId>,
@@ -47,7 +52,9 @@ struct RoundInput {
 fn read_round_input(
     rows: &dyn Snapshot,
     start_key: &[u8],
-    scan: Option<(&dyn Snapshot, DatabaseId)>,
+    records: &dyn Snapshot,
+    scan_position: Option<DatabaseId>,
+    override_term: Option<u64>,
     format: ShardFormat,
 ) -> Result<RoundInput> {
     let mut page = scan_page(rows, start_key, &[UNPUBLISHED_TAG + 1], PAGE_STREAM_COUNT + 1)?;
@@ -59,9 +66,17 @@ fn read_round_input(
         let descriptor = read_value::<Descriptor>(rows, &build_stream_key(STREAM_TAG, stream))?;
         let descriptor =
             descriptor.filter(|descriptor| !has_ended || matches!(descriptor.origin, Origin::Created | Origin::Moved));
-        input.unpublished_streams.extend(descriptor.map(|descriptor| (stream, descriptor)));
+        let Some(descriptor) = descriptor else { continue };
+        // Any other stream was started by a task, which follows the check.
+        if let Some(term) = override_term.filter(|_| descriptor.origin == Origin::Existing)
+            && (format.is_copy_unchecked)(records, descriptor.database, term)?
+        {
+            input.has_unchecked_copies = true;
+        } else {
+            input.unpublished_streams.push((stream, descriptor));
+        }
     }
-    if let Some((records, first_database)) = scan {
+    if let Some(first_database) = scan_position {
         let copies;
         (copies, input.next_database) = (format.list_copies)(records, first_database, PAGE_STREAM_COUNT)?;
         for copy in copies {
@@ -116,6 +131,8 @@ pub(super) struct Rounds {
     next_unpublished_key: Option<Vec<u8>>,
     /// The latest round has started streams, which the next one publishes.
     has_scanned_streams: bool,
+    /// That of any page since the first one.
+    has_unchecked_copies: bool,
     pub database_sizes: Vec<DatabaseSize>,
     /// Each waits for a head whose watermark is after its time.
     flushes: BTreeMap<Caller, CommitTime>,
@@ -143,7 +160,10 @@ impl Rounds {
             lag_ms: (context.get_unix_time_ms() - archived_time_ms).max(0) as u64,
             spool_bytes: spool.compute_size_bytes(),
             has_gap: !log.is_recording,
-            is_initializing: log.scan_position.is_some() || self.has_scanned_streams || has_first_bases,
+            is_initializing: log.scan_position.is_some()
+                || self.has_scanned_streams
+                || self.has_unchecked_copies
+                || has_first_bases,
             error: self
                 .error
                 .as_ref()
@@ -212,16 +232,10 @@ impl Rounds {
             Some(round) if matches!(round.stage, Stage::Sealing(proposal) if spool.is_applied(proposal)) => {
                 let (rows, format) = (context.get_snapshot(log.rows), spool.format);
                 let position = log.scan_position.filter(|_| round.is_scanning);
-                let scan = position.map(|position| (context.get_snapshot(format.record_keyspace), position));
+                let records = context.get_snapshot(format.record_keyspace);
+                let override_term = context.list_quorum_overrides().last().map(|last| last.term);
                 let start_key = self.next_unpublished_key.clone().unwrap_or(vec![UNPUBLISHED_TAG]);
-                let read = move || {
-                    read_round_input(
-                        &*rows,
-                        &start_key,
-                        scan.as_ref().map(|(records, start)| (&**records, *start)),
-                        format,
-                    )
-                };
+                let read = move || read_round_input(&*rows, &start_key, &*records, position, override_term, format);
                 round.stage = Stage::ReadingInput(context.spawn_job(Job::new(JobClass::Read, read)));
             }
             _ => {}
@@ -353,6 +367,8 @@ impl Rounds {
             self.lead = lead.map(|lead| (log.id, lead));
             Some((now_ms, lead?))
         });
+        self.has_unchecked_copies =
+            round.input.has_unchecked_copies || (self.has_unchecked_copies && self.next_unpublished_key.is_some());
         let mut upload = Upload {
             log: log.clone(),
             rows: context.get_snapshot(log.rows),
@@ -360,7 +376,10 @@ impl Rounds {
             watermark: round.watermark,
             lead,
             descriptors,
-            has_all_databases: has_routes && log.scan_position.is_none() && round.input.next_key.is_none(),
+            has_all_databases: has_routes
+                && !self.has_unchecked_copies
+                && log.scan_position.is_none()
+                && round.input.next_key.is_none(),
             should_prepare_manifest: !is_prepared,
             owner_nonces: should_store_owner.then(|| self.owner_nonces.clone()),
             nonces: Nonces::generate(context),

@@ -405,6 +405,7 @@ mod tests {
         let format = ShardFormat {
             record_keyspace: KeyspaceId(0),
             list_copies: |_, _, _| Ok(Default::default()),
+            is_copy_unchecked: |_, _, _| Ok(false),
             adapt_row: |_, _, _, _| Ok(()),
             source_key: &[],
             find_new_ttl: |_, _| Ok(None),

@@ -1,0 +1,15 @@
+# A region restore returned a database whose name had passed to another region
+
+- **Found by** a model-run test of the operator's tools.
+- **Symptom.** A region was lost and its databases were restored into another, or a name was dropped during an outage of its archive and created in another region.
+  A later restore of the first region into a new cluster exited with 0 and the stale databases, also one that had been dropped since. If the other region was restored
+  first, the message advised dropping the newer database. A moved database whose later key was damaged also returned in its earlier state, with exit code 0.
+- **Cause.** The reader searched the other regions' archives only for later epochs of the same id, and treated an unreadable name as absent.
+- **Fix.** Without `--at`, it omits a database if the same cluster has written a later one of the name in another region. It reports one whose name has an unreadable
+  stream of a higher epoch there, which the listing shows.
+- **Rejected.** Omitting it in the cluster that has written the archive too: there the operator drops a new database of the name in order to restore the lost one.
+  Failing whenever another region's archive is unreachable: a region must be restorable from its own archive.
+- **Test.** `tests/archive/test_region_restore_stale_copies.py`.
+- **Cost.** One read per log of the other regions, for its owner. A log that only 0.4.0 has written has none, so its databases return as before.
+- **Open.** A database that is dropped after the loss of its shard, and whose name gets no other, returns in a later region restore. The drop is also the first step of the
+  procedure that restores it, so the archive cannot tell whether it is final. `eraseDatabase` removes it. The same file has an expected failure.

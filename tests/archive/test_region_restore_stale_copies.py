@@ -1,0 +1,111 @@
+"""A region restore does not return a database whose end its own archive has missed."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from archives import FAST_UPLOADS, list_objects, mark_time, wait_for_archive
+from bootstrap import find_config_path, run_init
+from harness import Cluster, assert_promise, run_cluster, wait_until
+from markers import with_trigger
+from scenarios.archived_regions import (
+    HOME,
+    NEAR_REGIONS,
+    OTHER_REGION,
+    SMALL_CLUSTER,
+    ArchiveDirectory,
+    flush_archives,
+    run_region_restore,
+)
+
+REGIONS = [HOME, OTHER_REGION]
+pytestmark = pytest.mark.slow
+
+
+def create_archived_databases(cluster: Cluster, parent: Path, *names: str) -> dict[str, ArchiveDirectory]:
+    """Returns the archive of each region. Each database is in `HOME`, and has the document 1."""
+    archives = {region: ArchiveDirectory(parent, region) for region in REGIONS}
+    for region, archive in archives.items():
+        archive.configure_region(cluster, region)
+    for name in names:
+        cluster.create_named_database(name).entries.insert_one({"_id": 1})
+    flush_archives(cluster)
+    return archives
+
+
+def stop_source(cluster: Cluster, archives: dict[str, ArchiveDirectory], parent: Path) -> Path:
+    """Ends the outage of `HOME` after the last upload, and returns a copy of the master key."""
+    cluster.kill_running_nodes()
+    archives[HOME].replace_link(archives[HOME].objects)
+    return Path(shutil.copy(cluster.directory / "archive.key", parent))
+
+
+def test_omit_a_database_whose_name_has_passed_to_another_region(tmp_path: Path) -> None:
+    with run_cluster(REGIONS, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
+        archives = create_archived_databases(source, tmp_path, "live", "dropped", "unchanged")
+        archives[HOME].replace_link(archives[HOME].regular_file)
+        for name in ("live", "dropped"):
+            source.client.drop_database(name)
+            database = source.create_named_database(name, OTHER_REGION)
+            database.entries.insert_one({"_id": 2})
+            wait_for_archive(database, mark_time())
+        source.client.drop_database("dropped")
+        wait_until(lambda: list_objects(archives[OTHER_REGION].objects, "*.end-*"), "the drop is uploaded")
+        key_path = stop_source(source, archives, tmp_path)
+    with run_cluster(REGIONS, NEAR_REGIONS) as target:
+        for region in REGIONS * 2:
+            exit_status, output = run_region_restore(target, archives[region].url, key_path, region)
+            assert_promise(exit_status == 0, f"{region=}: {output}")
+        ids = {name: target.client[name].entries.distinct("_id") for name in target.client.list_database_names()}
+        assert_promise(ids == {"live": [2], "unchanged": [1]}, f"{ids=}")
+
+
+def test_report_a_database_whose_later_copy_is_damaged(tmp_path: Path) -> None:
+    """The database that has moved the other way does not need its damaged earlier copy."""
+    with run_cluster(REGIONS, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
+        archives = create_archived_databases(source, tmp_path, "departed")
+        arrived = source.create_named_database("arrived", OTHER_REGION)
+        source.client.admin.command("moveDatabase", "arrived", toRegion=HOME)
+        wait_for_archive(arrived, mark_time())
+        flush_archives(source)
+        archives[HOME].replace_link(archives[HOME].regular_file)
+        source.client.admin.command("moveDatabase", "departed", toRegion=OTHER_REGION)
+        source.client.departed.entries.insert_one({"_id": 2})
+        wait_for_archive(source.client.departed, mark_time())
+        key_path = stop_source(source, archives, tmp_path)
+    for path in list_objects(archives[OTHER_REGION].objects, "*.key"):
+        path.write_bytes(path.read_bytes()[:-1])
+    with run_cluster([HOME], SMALL_CLUSTER) as target:
+        exit_status, output = run_region_restore(target, archives[HOME].url, key_path)
+        names = target.client.list_database_names()
+        assert_promise((exit_status, names) == (1, ["arrived"]), f"{exit_status=} {names=}: {output}")
+        at_time = output.partition("--at ")[2].split()[0]
+        exit_status, output = run_region_restore(
+            target, archives[HOME].url, key_path, HOME, "departed", "--at", at_time
+        )
+        assert exit_status == 0, output
+        assert target.client.departed.entries.distinct("_id") == [1]
+
+
+@with_trigger
+@pytest.mark.known_issue("A region restore returns a database that was dropped after the loss of its shard")
+def test_omit_a_database_that_was_dropped_after_the_loss_of_its_shard(tmp_path: Path, is_triggered: bool) -> None:
+    """In the control, the region keeps its disks."""
+    with run_cluster(REGIONS, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
+        archives = create_archived_databases(source, tmp_path, "dropped")
+        if is_triggered:
+            stores = source.list_nodes("store", HOME)
+            source.kill_nodes(*(store.name for store in stores))
+            for store in stores:
+                shutil.rmtree(store.data_dir)
+            source.restart_nodes(*(store.name for store in stores))
+            run_init(find_config_path(source.directory), "--region", HOME)
+            wait_until(lambda: source.run_cli("status", "--check", check=False) == "ok", "the cluster is healthy")
+        source.client.drop_database("dropped")
+        flush_archives(source)
+        key_path = stop_source(source, archives, tmp_path)
+    with run_cluster([HOME], SMALL_CLUSTER) as target:
+        exit_status, output = run_region_restore(target, archives[HOME].url, key_path)
+        names = target.client.list_database_names()
+        assert_promise(exit_status != 0 or not names, f"{names=}: {output}")
