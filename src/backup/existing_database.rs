@@ -3,8 +3,8 @@
 use super::region_restore::run_blocking;
 use crate::remote::{Connection, is_retryable_error};
 use anyhow::{Context, bail, ensure};
-use bson::{DateTime, Document, doc};
-use hearthdb_archive::{ArchivedState, RegionReader, RestoreSource};
+use bson::{Document, doc};
+use hearthdb_archive::{ArchivedState, RegionReader, RestoreSource, format_time};
 use hearthdb_client::retry_request;
 use hearthdb_protocol::archive::RestorePoint;
 use std::sync::Arc;
@@ -61,7 +61,7 @@ pub async fn verify_existing_database(
             run_blocking(move || reader.has_same_commits(&plan, stored.cutoff)).await?
         }
     };
-    let time = DateTime::from_millis(stored.cutoff.to_unix_ms());
+    let time = format_time(stored.cutoff.to_unix_ms());
     ensure!(is_current, "it was restored with its state of {time}, which differs from this one; {REPLACEMENT_HINT}");
     Ok(())
 }

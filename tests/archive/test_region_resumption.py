@@ -1,6 +1,7 @@
 """A region restore skips only a database that it can prove to be the archived one."""
 
 import json
+import re
 import shutil
 from datetime import timedelta
 from pathlib import Path
@@ -94,4 +95,4 @@ def test_skip_only_a_database_with_the_archived_commits(tmp_path: Path) -> None:
         target.client.drop_database("taken")
         summary, failures = restore_region(target, archive.url, key_path, HOME)
         assert summary == {"databases": 1, "skipped": 1, "failed": 1}
-        assert '"changed": it was restored with its state of' in failures
+        assert re.search(r'"changed": it was restored with its state of \S+Z,', failures), failures

@@ -24,7 +24,8 @@ fn convert_to_last_ms(cutoff: CommitTime) -> i64 {
     cutoff.to_unix_ms() - 1
 }
 
-pub(crate) fn format_time(unix_time_ms: i64) -> String {
+/// Returns the RFC 3339 form, which `--at` accepts.
+pub fn format_time(unix_time_ms: i64) -> String {
     bson::DateTime::from_millis(unix_time_ms).try_to_rfc3339_string().unwrap_or_else(|_| format!("{unix_time_ms} ms"))
 }
 

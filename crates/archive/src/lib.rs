@@ -40,6 +40,7 @@ pub use archiver::{Archiver, CopyChange, CopyChangeRows, CopyPage, ListedCopy, S
 pub use catalog_backup::CatalogBackup;
 pub use crypto::derive_master_key;
 pub use error::ArchiveError;
+pub use history::format_time;
 pub use layout::EndReason;
 pub use memory_store::MemoryObjectStore;
 pub use object_store::{ArchiveSettings, ObjectStore, ObjectStoreFactory, PartialUpload, PutMode, ReadRequest};

@@ -148,7 +148,7 @@ impl RegionReader {
         let mut open_heads = self.heads.iter().filter(|(log, _)| !self.closed_logs.contains(log));
         let expired_time_ms = self.expired_time.to_unix_ms();
         if matches!(point, RestorePoint::Time(time_ms) if time_ms < expired_time_ms) {
-            let time = bson::DateTime::from_millis(expired_time_ms);
+            let time = format_time(expired_time_ms);
             Some(format!("some that existed before {time} may have expired from the archive"))
         } else if open_heads.any(|(log, head)| !head.has_all_databases && !self.is_successor_log(*log)) {
             Some("the archive was still receiving the first copies of some".to_owned())

@@ -231,11 +231,12 @@ impl Restore {
     fn check_plan(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, plan: RestorePlan) {
         assert!(self.owner.is_none(), "the owner's grant is unchecked: name={}", plan.name);
         if matches!(self.point, RestorePoint::Drop) && self.last_drop.is_none() && is_version_5_active() {
+            let drop_time = DateTime::from_millis(plan.cutoff.to_unix_ms());
             let message = format!(
                 "the catalog has no record of the latest drop of '{}', because that precedes cluster version 5 or a loss \
                  of the catalog's commits; restoreDatabase with an atTime before {} restores the latest archived one",
                 plan.name,
-                DateTime::from_millis(plan.cutoff.to_unix_ms())
+                drop_time.try_to_rfc3339_string().unwrap_or_else(|_| drop_time.to_string())
             );
             return self.fail_command(worker, context, CommandError::new(ErrorCode::SnapshotUnavailable, message));
         }
