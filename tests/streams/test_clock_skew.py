@@ -28,5 +28,7 @@ def test_start_at_the_time_of_hello_beside_a_wrong_clock(small_cluster: Cluster,
         for database, start_time in itertools.product(databases, start_times):
             with database.entries.watch(start_at_operation_time=start_time, max_await_time_ms=10) as stream:
                 document_ids = [event["documentKey"]["_id"] for event in iter(stream.try_next, None)]
-                assert index in document_ids, f"{machine.name=} {start_time=}"
+                # A start time may precede the inserts of earlier iterations.
+                expected_suffixes = [list(range(first_id, index + 1)) for first_id in range(index + 1)]
+                assert document_ids in expected_suffixes, f"{machine.name=} {start_time=}"
         machine.set_wall_clock_offset(0)

@@ -44,7 +44,8 @@ def test_contended_max_commits_if_it_still_modifies(
     database.scores.insert_one({"_id": 1, "best": 0, "count": 0})
 
     def write(session: ClientSession, number: int) -> None:
-        database.scores.update_one({"_id": 1}, {"$max": {"best": scores[number]}}, session=session)
+        result = database.scores.update_one({"_id": 1}, {"$max": {"best": scores[number]}}, session=session)
+        assert result.modified_count == 1
 
     assert commit_in_reverse_order(database, write) == expected_code
     assert database.scores.find().next()["best"] == 20
