@@ -1,4 +1,4 @@
-# A name's streams were ordered by the times of different shards (archive/5, K6)
+# A name's streams were ordered by the times of different shards
 
 **Found by** a model-run test of the backup tools, and simulator seed 665 with `--archive`. With one clock 9 s ahead, a region restore exited with 0 and lacked
 3 to 5 of 20 recreated databases. An archive that was enabled during a move made every later time of that database fail with 26.

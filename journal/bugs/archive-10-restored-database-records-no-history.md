@@ -1,6 +1,6 @@
 # A database restored from the archive recorded no change history
 
-**Found by.** A model-run test of the backup tools, and one of change streams (streams/14).
+**Found by.** A model-run test of the backup tools, and one of change streams.
 
 **Symptom.** Despite `changeStreamRetentionSeconds`, a stream from a time after the restore failed with 286.
 

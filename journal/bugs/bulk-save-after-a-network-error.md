@@ -1,6 +1,6 @@
 # A network error on a transaction's first bulk save lost that save
 
-- **Found by** a model-run test of this round's fixes of sessions and drivers. A part stays open.
+- **Found by** a model-run test of the fixes of sessions and drivers. A part stays open.
 - **Symptom.** A callback read, and then called `bulkSave`, whose request a reset dropped. The rerun committed without it, in Mongoose 8
   and 9.
 - **Cause.** Mongoose marks the documents as saved after any `MongoBulkWriteError` without `writeErrors`, and the driver wraps a network

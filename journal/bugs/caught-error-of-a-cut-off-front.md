@@ -13,7 +13,7 @@
   too short if the first statement arrives over a tenth of the limit later. With any driver, a timeout of the client ends it.
   So does a front of a cut-off region, which awaits only its own region's voters. A first statement at a cut-off front equals the start
   of any transaction there, so holding it would keep every client on that front for 66 s. Awaiting all regions would do the same to the
-  transactions of a restarted front while any region is down. The timeouts are [K51](k51-caught-errors.md).
+  transactions of a restarted front while any region is down. The timeouts are [caught errors](k51-caught-errors.md).
 - **Test.** `test_transaction_does_not_commit_after_a_cut_off_front_has_failed_a_statement`, and
   `test_node_commits_nothing_after_a_caught_first_error`. `test_held_error_covers_a_late_first_statement` is an expected failure.
 - **Cost.** Such a statement takes up to 66 s instead of 1 s to fail, also if the front has merely restarted during an outage of those

@@ -1,6 +1,6 @@
 # An abort after an error in the client let a mapper rerun after a save
 
-- **Found by** a model-run test of clients and connectors. The same cause was behind clients/6 and K54.
+- **Found by** a model-run test of clients and connectors. The same cause was behind the reruns after a [pool's timeout](clients-06-rerun-after-a-pool-timeout.md) and a [socket's](k54-rerun-after-a-socket-timeout.md).
 - **Symptom.** After a reset beside an open cursor, Mongoose's `withTransaction` succeeded without the save of a document from outside
   its callback.
 - **Cause.** The front took an abort for the application's own by its connection and timing, and then removed the session's mark. The

@@ -1,6 +1,6 @@
 # One transaction through fronts of two regions can commit in part
 
-- **Found by** earlier model-run tests. This file covers K2 and K52, which stay open.
+- **Found by** earlier model-run tests. It stays open.
 - **Symptom.** First statements on a local database in each of two regions both succeed, and the commit stores one.
 - **Cause.** The second region's notice is late, or the regions are cut apart.
 - **Why no fix is possible.** Let a new session send first statements to regions A and B, and let A's reply arrive last, with the

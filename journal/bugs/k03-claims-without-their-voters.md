@@ -10,7 +10,7 @@
   it waits as any statement does, so a short stall fails nothing. The same holds for 5 s
   [while the shard changes its voters](new-claims-after-a-change-of-voters.md). The simulator no longer accepts any split commit.
 - **Open.** A callback that catches the error of a front without the voters can commit the rest through another front. That is
-  [K51](k51-caught-errors.md).
+  [Caught errors](k51-caught-errors.md).
 - **Test.** `test_front_without_its_stores_starts_no_part_of_another_fronts_transaction`,
   `grant_a_claim_only_with_most_voters_and_refuse_it_soon_if_other_stores_respond`.
 - **Cost.** A shard without a majority now fails the transactions of its sessions on every database. With 3 replicas on 7 stores and

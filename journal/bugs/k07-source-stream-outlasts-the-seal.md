@@ -1,4 +1,4 @@
-# A move's source stream covered times of its target (K7, leads/5)
+# A move's source stream covered times of its target
 
 **Found by** simulator seed 259 with `--archive`, and then a model-run test on real processes. A restore to the time of the first commit in a target without
 an archive succeeded without that commit.

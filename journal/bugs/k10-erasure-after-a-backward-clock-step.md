@@ -1,4 +1,4 @@
-# The log kept dropped data after a backward clock step and a restart (K10, leads/13)
+# The log kept dropped data after a backward clock step and a restart
 
 **Found by** a review, and then a model-run test: with a dead peer and a clock 20 s behind, an erasure took 48 s of a deadline of 40 s.
 

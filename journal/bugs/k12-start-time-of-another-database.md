@@ -1,4 +1,4 @@
-# A stream from another database's time skipped commits (K12, leads/5)
+# A stream from another database's time skipped commits
 
 **Found by** a review, and then a model-run test: the other database's leader was 5 s ahead.
 

@@ -1,4 +1,4 @@
-# Expired documents were returned at a disputed time (K14)
+# Expired documents were returned at a disputed time
 
 **Found by** a model-run review of our argument that no fix exists. We had weighed only returning and hiding such a document, and overlooked refusing.
 

@@ -9,4 +9,4 @@
 - **Tests.** `test_index_that_never_fits_leaves_space_for_other_databases[large]`, and `stop_only_a_large_index_build_at_the_margin_of_the_disk`.
 - **Cost.** Within the margin, an index of over 8 MiB is not built even if it would fit, and a large drop or expiry is slower.
 - **Open.** A merge keeps its inputs until it ends, whatever the free space. With a margin of 64 MiB, merges of that database needed 100 MiB, and 7% to 23% of the inserts around one attempt were refused in three runs.
-  The parameter `small` of the test is an expected failure. `createIndexes` has no margin: it is a client's write, and is not repeated. The other half of K29, writes that wait on a disk that fills at once, was not examined.
+  The parameter `small` of the test is an expected failure. `createIndexes` has no margin: it is a client's write, and is not repeated. Writes that wait on a disk that fills at once were not examined.

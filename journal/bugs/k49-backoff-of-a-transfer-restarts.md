@@ -5,4 +5,4 @@
 - **Fix.** The attempts and the warm-up continue after a lag of under 10 s, unless the successor has restarted.
 - **Test.** `continue_the_attempts_of_a_transfer_after_a_short_lag`.
 - **Cost.** None is known.
-- **Open.** The rest of K49: the rebalancing of databases starts only after its shards have kept their leaders for `rebalance_delay_ms`, and ignores the speed of machines.
+- **Open.** The rebalancing of databases starts only after its shards have kept their leaders for `rebalance_delay_ms`, and ignores the speed of machines.

@@ -1,6 +1,6 @@
 # Concurrent writes of one session can be dropped or doubled
 
-- **Found by** earlier model-run tests. This file covers K56 and K57, which stay open.
+- **Found by** earlier model-run tests. Both cases stay open.
 - **Symptom.** Two equal writes with one `txnNumber` are both acknowledged and stored once, if the first one's connection closes or its
   front fails. A retry that takes a concurrent write's number is stored twice.
 - **Why no fix is possible.** In the first case the front receives a write, a close or silence, and the same bytes again. That is also

@@ -1,6 +1,6 @@
 # PyMongo's mixed `bulk_write` skips requests after a failed connection
 
-- **Found by** earlier model-run tests. This file covers K59 and K19, of which parts stay open.
+- **Found by** earlier model-run tests. This file also covers the hang of Node.js at a front's exit. Parts of both stay open.
 - **Symptom.** If its first connection attempt fails, the driver sends only the first run of requests, and reports success. Node.js
   7.10 can wait for ever on a socket that closes as it writes.
 - **Fix.** [Streaming `hello`](clients-01-drivers-select-a-stopped-front.md) removes the ordinary trigger of the first, a stopped

@@ -1,6 +1,6 @@
-# One wrong clock beside a dead voter became the shard's time (leads/1 to 4, K5, K13, K14, K15)
+# One wrong clock beside a dead voter became the shard's time
 
-**Found by** a model-run test of earlier leads. One of three stores was down, and a second restarted with a wrong clock. A day ahead: restores
+**Found by** a model-run test of suspected bugs. One of three stores was down, and a second restarted with a wrong clock. A day ahead: restores
 lacked every later commit, also in the region to which a database then moved. Behind: a TTL deleted renewed documents, a restore had a
 later delete, and a stream from `hello` skipped a commit. With a slow follower, expired documents stayed visible.
 

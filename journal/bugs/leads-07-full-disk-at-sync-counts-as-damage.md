@@ -1,6 +1,6 @@
 # A full disk at a sync counted as damage
 
-**Found by.** A model-run test of earlier leads.
+**Found by.** A model-run test of suspected bugs.
 
 **Symptom.** ENOSPC from the sync after a hole marked all three replicas as damaged, and the shard stopped until a restart.
 

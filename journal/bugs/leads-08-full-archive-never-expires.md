@@ -1,6 +1,6 @@
 # A full archive stayed full, and kept dropped databases
 
-**Found by.** A model-run test of earlier leads.
+**Found by.** A model-run test of suspected bugs.
 
 **Symptom.** Nothing expired while uploads failed, although that would have freed the space.
 

@@ -1,6 +1,6 @@
 # With buckets in two S3 regions, no database could be erased or undropped
 
-**Found by.** A model-run test of earlier leads.
+**Found by.** A model-run test of suspected bugs.
 
 **Symptom.** `eraseDatabase` and `undropDatabase` failed with 6 in both regions.
 

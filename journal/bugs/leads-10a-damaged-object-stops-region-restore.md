@@ -1,6 +1,6 @@
 # One damaged object stopped a whole region's restore
 
-**Found by.** A model-run test of earlier leads.
+**Found by.** A model-run test of suspected bugs.
 
 **Symptom.** With a flipped bit in `catalog` or in one shard's `head`, it restored 0 of 12 databases.
 

@@ -1,6 +1,6 @@
 # One damaged object stopped the expiry of a region
 
-**Found by.** A model-run test of earlier leads.
+**Found by.** A model-run test of suspected bugs.
 
 **Symptom.** With a flipped bit in a former log's `closed`, no key expired, and every shard was `healthy`. Its `head` had the same effect.
 

@@ -1,6 +1,6 @@
 # Two restores succeeded without their data
 
-**Found by.** A model-run test of earlier leads; the manual had noted both (K8).
+**Found by.** A model-run test of suspected bugs; the manual had noted both.
 
 **Symptom.** (a) Without the newest base image, and after the earlier segments had expired, the copy had 0 of 100 documents. (b) A region
 restore omitted a database that `restore --drop` had replaced just before the loss. (c) A database without its end object counted as live.

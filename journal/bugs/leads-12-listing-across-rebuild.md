@@ -1,6 +1,6 @@
 # A lost cluster's user received the verifiers of its successor
 
-**Found by.** A model-run test of earlier leads. It was known as K9.
+**Found by.** A model-run test of suspected bugs. The journal had noted it.
 
 **Symptom.** A front was paused during a rebuild under the same `cluster_id`. Its pending `usersInfo` returned the users of the new cluster.
 

@@ -1,6 +1,6 @@
 # After a catalog loss, `listDatabases` named the old home
 
-**Found by.** A model-run test of earlier leads. It was known as K17.
+**Found by.** A model-run test of suspected bugs. The journal had noted it.
 
 **Symptom.** The catalog lost its disks during a move. For 10 s the listing named the source, although the target served.
 

@@ -1,6 +1,6 @@
 # After a catalog loss, a repeated `createDatabase` succeeded without a database
 
-**Found by.** A model-run test of earlier leads. It was known as K17.
+**Found by.** A model-run test of suspected bugs. The journal had noted it.
 
 **Symptom.** The catalog lost a creation whose route a directory had. After 4 minutes the repetition succeeded, and inserts timed out.
 

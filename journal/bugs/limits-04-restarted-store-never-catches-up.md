@@ -15,7 +15,7 @@ Single runs on 5 busy cores, with 64 writers of 100 kB that offer 100 MiB/s, and
 
 | The returning store | Writes, MiB/s | Lag, entries | A move of 4 MB |
 | --- | --- | --- | --- |
-| Syncs of 5 ms, in 0.4.0 (the tester's run) | 100 | 9,859, 14,905 and 20,009 after 10, 20 and 30 s | 133 |
+| Syncs of 5 ms, in 0.4.0 (the run that found it) | 100 | 9,859, 14,905 and 20,009 after 10, 20 and 30 s | 133 |
 | Syncs of 5 ms | 99 | 1, 1 and 0 | Succeeds |
 | An empty disk | 99 | At most 4 | 0.6 s |
 | Paused for 0.5 or 1.5 s of every 2 s | 70 to 100 | 0 after each short pause | 0.6 s |

@@ -3,7 +3,7 @@
 - **Found by:** A model-run test of the fixes of schemas and queries.
 - **Symptom:** Under 0.4.0 an own TTL index worked beside a declared index without a TTL. The new release dropped it before the
   finalization. A repetition of a 0.4.0 definition with equivalent indexes also failed with 85.
-- **Cause:** The repair of user/3 always preferred the schema's index, and a maintenance step dropped the other. `applySchema` validated an
+- **Cause:** The [repair of equivalent indexes](user-03-equivalent-indexes.md) always preferred the schema's index, and a maintenance step dropped the other. `applySchema` validated an
   unchanged definition as a new one.
 - **Fix:** That step is deleted, because a superseded index now deletes nothing. An own TTL supersedes a declared index without one. Only a
   declaration that `retiredTtls` lists takes it over, so a database that was idle during the upgrade keeps it too. `applySchema` accepts the

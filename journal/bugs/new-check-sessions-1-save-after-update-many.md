@@ -1,6 +1,6 @@
 # A network error after an `updateMany` lost or doubled a mapper's save
 
-- **Found by** a model-run test of this round's fixes of sessions and drivers.
+- **Found by** a model-run test of the fixes of sessions and drivers.
 - **Symptom.** After an acknowledged `updateMany`, a reset at the next save let Mongoose rerun. A `bulkSave` was lost, and an increment
   counted twice. 0.4.0 refused the rerun.
 - **Cause.** The [fix of aborts](clients-02-abort-removes-the-mark.md) gave a write without `_id` only a rerun mark, since it saves no

@@ -1,6 +1,6 @@
 # One document with `__v` ended the retries of a plain Node.js program
 
-- **Found by** a model-run test of this round's fixes of sessions and drivers.
+- **Found by** a model-run test of the fixes of sessions and drivers.
 - **Symptom.** After any read of such a document, the connection's transactions got an unlabelled 112 at a conflict after a write, and
   at a session's reuse after an abort.
 - **Cause.** The [recognition of `setClient`](clients-04-mongoose-without-its-name.md) took evidence about the data for evidence about

@@ -1,6 +1,6 @@
 # One refused login stalled a client for up to 10 s
 
-- **Found by** a model-run test of this round's fixes of sessions and drivers.
+- **Found by** a model-run test of the fixes of sessions and drivers.
 - **Symptom.** After a login at the connection limit, PyMongo's next read took over 9 s, against 0.3 s with 0.4.0.
 - **Cause.** The driver marks the front unknown, and a [streaming monitor](clients-01-drivers-select-a-stopped-front.md) ignores its
   request for a check.

@@ -1,6 +1,6 @@
 # A mapper's new session is refused after `advance_operation_time`
 
-- **Found by** a model-run test of this round's fixes of sessions and drivers.
+- **Found by** a model-run test of the fixes of sessions and drivers.
 - **Symptom.** After an aborted insert, each new session that continued the previous one's `operation_time` got an unlabelled 112.
   0.4.0 commits them.
 - **Cause.** That time is the write mark, and the pool returns the same `lsid`.

@@ -1,6 +1,6 @@
 # With one shard down, some clients failed every transaction on healthy databases
 
-- **Found by** a model-run test of this round's fixes of sessions and drivers.
+- **Found by** a model-run test of the fixes of sessions and drivers.
 - **Symptom.** With 3 replicas on 7 stores and two of them dead, 5 of 24 clients got 133 in every new session object.
 - **Cause.** [Only its voters grant a claim](k03-claims-without-their-voters.md), and a driver reuses its last `lsid` until that has had a
   network error. Two tests hid this by replacing the `lsid` themselves.
@@ -18,9 +18,9 @@
 
   | Design | Why not |
   | --- | --- |
-  | A partition for each `txnNumber`, or block of numbers | Every session needs a notice in each partition. Until then another region does not know it, which widens K2. |
+  | A partition for each `txnNumber`, or block of numbers | Every session needs a notice in each partition. Until then another region does not know it, which widens [that partial commit](k02-one-transaction-through-two-regions.md). |
   | The abort's `operationTime` names a second partition | Sound for concurrent first statements. But that partition has no notice either, and a diverted later statement has no time. |
-  | No claim for drivers with one first statement | A commit could follow another front's registered abort, which is K3. |
+  | No claim for drivers with one first statement | A commit could follow another front's registered abort, and [commit in part](k03-claims-without-their-voters.md). |
   | All three voters, or one of them and most stores | These quorums intersect. But each claim waits for its slowest voter, and one dead store sends all claims of its partitions to all stores. |
   | Two partitions per session, by the parity of `txnNumber` | Sound, but one client in 25 still fails every transaction, and all fronts must switch at once. |
   | A fence in the catalog or on most stores | Sound, and still the way to close this. It needs a new entry, a lease of every front, and rules for its start and end. |

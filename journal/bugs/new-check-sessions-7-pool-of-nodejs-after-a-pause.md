@@ -1,6 +1,6 @@
 # After a pause of the stores, Node.js threw `MongoPoolClearedError` without a retry
 
-- **Found by** a model-run test of this round's fixes of sessions and drivers.
+- **Found by** a model-run test of the fixes of sessions and drivers.
 - **Symptom.** A transaction that was idle during a pause of 3 s failed at its next statement. 0.4.0 commits it.
 - **Cause.** The 91 that [ends a `hello` stream](clients-01-drivers-select-a-stopped-front.md) paused the pool until the next check, which
   a pinned transaction does not request.

@@ -1,6 +1,6 @@
 # After a refused login, PyMongo's mixed `bulk_write` skipped requests
 
-- **Found by** a model-run test of this round's fixes of sessions and drivers.
+- **Found by** a model-run test of the fixes of sessions and drivers.
 - **Symptom.** With the user at its share of connections on one of two fronts, `bulk_write([InsertOne, UpdateOne])` succeeded without
   its update.
 - **Cause.** The [fix of the commit's error](clients-08-commit-reported-as-146.md) gave that login `RetryableWriteError`. PyMongo's retry

@@ -1,6 +1,6 @@
 # On saturated CPUs a purge missed its deadline, and the lag metric hid that
 
-**Found by.** A model-run test of the operator's tools. K10 lists the same for a slow disk.
+**Found by.** A model-run test of the operator's tools. The journal had noted the same for a slow disk.
 
 **Symptom.** In a busy database of 300 MB, 8 of 8 compacted documents remained after 1.5 deadlines, with a reported lag of 0.9 s.
 

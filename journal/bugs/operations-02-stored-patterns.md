@@ -2,7 +2,7 @@
 
 - **Found by:** A model-run test of upgrades.
 - **Symptom:** After the upgrade, a validator with `[\w-.]` in `$regexMatch` failed each insert with 121. A stored pattern with both
-  `\x{e0}` and `\u0100` failed too. `\b` matches other text than under 0.1.0, and no upgrade step said so (operations/3).
+  `\x{e0}` and `\u0100` failed too. `\b` matches other text than under 0.1.0, and no upgrade step said so.
 - **Cause:** An expression compiles its pattern when it is evaluated, outside the parsing of stored definitions. The fallback used a PCRE2
   option that disables `\x{}`.
 - **Fix:** A validator that meets an invalid pattern is evaluated again with the stored syntax, which now rewrites `\u`. `\b` equals

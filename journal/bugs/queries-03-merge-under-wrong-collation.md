@@ -2,8 +2,7 @@
 
 - **Found by:** A model-run comparison of queries with MongoDB 7.0.
 - **Symptom:** A collated source merged the `_id`s `aB3` and `Ab3` into one document of a new target, and any later `$merge` failed with
-  51183. The default mode also appended fields in another order than MongoDB, and stored a dotted name where MongoDB sets the path
-  (queries/15).
+  51183. The default mode also appended fields in another order than MongoDB, and stored a dotted name where MongoDB sets the path.
 - **Cause:** The target was read with the source's scope, and every mode was a `$mergeObjects` pipeline.
 - **Fix:** A match on `_id` uses the target's collation, and needs no index check without `on`. The modes run MongoDB's updates: `$set`,
   `$setOnInsert` and a replacement.

@@ -1,6 +1,6 @@
 # A dotted field name left rows in a text index, and a byte order mark hid a word
 
-- **Found by:** A model-run comparison of queries with MongoDB 7.0. The mark (user/7) came from a test of applications.
+- **Found by:** A model-run comparison of queries with MongoDB 7.0. The mark came from a test of applications.
 - **Symptom:** A search returned a replaced document and counted a deleted one. `sunday` missed a text that starts with U+FEFF.
 - **Cause:** The tokenizer joined names into a path, whereas the writer compared only the first component. It also kept U+FEFF in a word.
 - **Fix:** Tokenizer version 2 skips such names, as MongoDB does also under `$**`, and removes the mark. Under version 1 the writer compares

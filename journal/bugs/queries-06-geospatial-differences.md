@@ -1,8 +1,8 @@
 # Geospatial queries missed or added matches
 
-- **Found by:** A model-run comparison of queries with MongoDB 7.0. The `crs` (user/6) came from a test of applications.
-- **Symptom:** `$geoWithin` of overlapping polygons missed a line inside one of them. `$near: [x, y, distance]` ignored the distance
-  (queries/12). A ring outside its shell was indexed (queries/13). A point with an unknown `crs` was indexed, and failed the searches around
+- **Found by:** A model-run comparison of queries with MongoDB 7.0. The `crs` came from a test of applications.
+- **Symptom:** `$geoWithin` of overlapping polygons missed a line inside one of them. `$near: [x, y, distance]` ignored the distance.
+  A ring outside its shell was indexed. A point with an unknown `crs` was indexed, and failed the searches around
   it.
 - **Cause:** An edge of any polygon counted as the boundary. The parsers of a center, a polygon and an indexed point lacked the checks.
 - **Fix:** Each stored part must be within one polygon. The third value is the maximum distance. Both invalid values get 16755 and match

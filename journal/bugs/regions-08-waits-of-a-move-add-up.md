@@ -1,6 +1,6 @@
 # The waits of a write around a move added up to over 3 s
 
-- **Found by** a model-run test of regions and moves in 0.4.0, and on a throttled store by seed 205 of the promise check (K33).
+- **Found by** a model-run test of regions and moves in 0.4.0, and on a throttled store by seed 205 of the promise check.
 - **Symptom.** One update was held for 3.06 to 3.28 s: for a schema's adoption at the source, the drain, the switch, and the same adoption at the target.
 - **Cause.** Each wait had its own deadline. The wait for expired documents and that for a throttled store added to the pause in the same way.
 - **Fix.** `moves/write_pause.rs` has one budget. No pause starts while any write to the database has waited for over 250 ms, whatever the cause. The front reports the

@@ -1,4 +1,4 @@
-# Closing a cursor advanced the session's time (streams/4)
+# Closing a cursor advanced the session's time
 
 **Found by** a model-run test of change streams. A stream from `session.operation_time` lacked an update that the session's read had missed.
 

@@ -1,4 +1,4 @@
-# The commit that started the recording had only part of its events (streams/6)
+# The commit that started the recording had only part of its events
 
 **Found by** a model-run test of change streams. A transaction inserted A, created a collection with images, and inserted B. A stream from an earlier time returned only B.
 

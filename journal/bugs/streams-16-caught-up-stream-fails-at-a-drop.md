@@ -1,4 +1,4 @@
-# A caught-up stream from a start time got 286 at a drop (streams/16)
+# A caught-up stream from a start time got 286 at a drop
 
 **Found by** a model-run test of change streams. It expected `drop`, `dropDatabase` and `invalidate`.
 

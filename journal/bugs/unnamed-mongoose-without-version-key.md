@@ -1,6 +1,6 @@
 # Mongoose with `setClient` and without `__v` lost a save at its rerun
 
-- **Found by** a model-run test of this round's fixes of sessions and drivers. A part stays open.
+- **Found by** a model-run test of the fixes of sessions and drivers. A part stays open.
 - **Symptom.** After a conflict at the commit, the rerun omitted the `save()` of a document from outside, in Mongoose 8 and 9.
 - **Cause.** With `versionKey: false`, or documents that other programs have written, the first attempt equals that of a plain program.
 - **Wrong guess.** We had concluded that the rerun does too. But the `save()` of an unchanged document checks its existence, with a `find`

@@ -1,6 +1,6 @@
 # An adoption created a second, equivalent index
 
-- **Found by:** A model-run test from the view of an application team. The test of regions found the hint (regions/11).
+- **Found by:** A model-run test from the view of an application team. The test of regions found the hint.
 - **Symptom:** A version declared the key of an own index under another name. The old TTL overrode the declared one, a hint by the key
   failed with 27, and `mongorestore` of the dump failed with 85.
 - **Cause:** An adoption matched own indexes only by name, and `applySchema` did not compare the declared ones.

@@ -39,7 +39,7 @@ all nodes until 7 s after the last move, less their idle rate. Each cell has thr
 
 **The goal of 15 ms of CPU time is missed.** We expected the second write to be half of the cost. In the profile, three writes
 into tmpfs take 31%, the three TCP transfers with their wake-ups 27%, checksums 7% and copies in user space 5%. The
-kernel's share alone exceeds 15 ms on this machine.
+kernel's share alone exceeds 15 ms on the test machine.
 
 Direct I/O for the segments, on ext4, gave 28, 36 and 33 ms against 34, 34 and 39 ms. That is within the noise, and the
 replicas would start without the database in their page cache, so it is not used.

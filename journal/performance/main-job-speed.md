@@ -199,7 +199,7 @@ In order. The first saturation of a shape is 15 s after 45 s of it. PostgreSQL r
 | Saturated for 10 s | 14,383/s, 507 us; 13,961/s, 508 us |
 
 The search started too high on `warm`: 30,000/s had a p99 of 16.8 ms for 8 s, and each miss then grew the data before the next rate. New data may hold more than 20,000/s.
-There was no time for a third passing run of `warm` and `cold`, or for a run of 10 minutes.
+No third passing run of `warm` and `cold` was made, and no run of 10 minutes.
 
 ### Change streams and search
 

@@ -122,7 +122,7 @@ The only other comparison on equal data had 40,000 databases: 25,977 and 28,910/
 In the runs above, the 9 cores were full at saturation, and checkpoints took as much as the workers. Evicted, the checkpoints fell behind and writes waited for them: the workers were 68% busy, p99 was
 19 times p50, and unwritten changes displaced 24 of the 54 MB of working sets. We guessed that merges read their inputs too slowly. The cause was [the size estimate](../storage/small-budget-costs.md).
 
-Commit b5609737 fixes that. These are **plain** release builds on a fourth machine, in this order. There was no time for a third run, or for an optimized build.
+Commit b5609737 fixes that. These are **plain** release builds on a fourth machine, in this order. No third run was made, and none with an optimized build.
 
 | `real` | Saturated, /s | p99 of 60 s at 15,000/s, ms | Evicted, /s | Its disk reads, KB |
 | --- | --- | --- | --- | --- |

@@ -34,7 +34,7 @@ multiplications per function. A result near a rounding boundary, which includes 
 
 Early termination is Fagin's algorithm without random access. It was expected to halve the reads, and does so only if some documents are
 clearly best: a rare and a common word read 167 rows instead of 1,007. For words in nearly every entry the scores are close together, and
-three such words showed no gain. Their cost is the storage scan, at 0.3 to 0.5 µs per entry on this machine.
+three such words showed no gain. Their cost is the storage scan, at 0.3 to 0.5 µs per entry on the test machine.
 
 The words of a phrase cannot narrow its candidates. A phrase is a substring, so its first and last words may be parts of others, and a
 document may be stemmed in another language. Positions in the index would not change that. An absent phrase thus reads all 4 MB.

@@ -20,7 +20,7 @@ So the rates and latencies say little, and the offered load was not always reach
 
 ## Findings
 
-- **Run 7** showed that [huge pages refill returned memory](../bugs/huge-pages-refill-purged-memory.md). The fixes of runs 8 to 11 are that one, [K30](../bugs/k30-store-exceeds-small-budget.md) and [K29](../bugs/k29-index-that-never-fits.md).
+- **Run 7** showed that [huge pages refill returned memory](../bugs/huge-pages-refill-purged-memory.md). The fixes of runs 8 to 11 are that one, [the small budget](../bugs/k30-store-exceeds-small-budget.md) and [the index that never fits](../bugs/k29-index-that-never-fits.md).
 - **Run 11.** The main generator ended with a timeout while connecting to a front. Its steady load had almost stopped early in the run: the streams had 1,412 events instead of about 700,000.
   The other generator and all background clients were served throughout, and `verify` passed. The likely cause, by reading, is the generator: each slow client that waits for one of the 400 databases draws 256 times per
   millisecond, so a backlog takes its threads. That was not confirmed or fixed. The run shows nothing about 10 minutes of that dimension's slow transactions.

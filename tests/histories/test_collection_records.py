@@ -266,7 +266,9 @@ class Load:
             if set(statuses) == {"ok"} and time.time() < due_time - 0.001:
                 await asyncio.sleep(due_time - time.time() + random.choice([0, 4]))
                 reply = await session.repeat_command(database, {"count": collection})
-                self.record_event("value", promise="TXN-19", actual=reply.get("n"), expected=[20], reply=reply)
+                self.record_event(
+                    "value", promise="permanent_expiry", actual=reply.get("n"), expected=[20], reply=reply
+                )
             await session.run_write(database, {"drop": collection})
 
     async def run_recreation_client(self, name: str) -> None:
@@ -298,11 +300,13 @@ class Load:
             await session.send_command(name, command)
             reply = await admin.repeat_command(name, {"distinct": "counters", "key": "total", "query": {"_id": key}})
             expected = [[1] if target == "user" else []]
-            self.record_event("value", promise="TXN-8", actual=reply.get("values"), expected=expected, reply=reply)
+            self.record_event(
+                "value", promise="exactly_once", actual=reply.get("values"), expected=expected, reply=reply
+            )
             if target != "database":
                 await asyncio.sleep(max(0, revocation_time + 10 - time.time()))
                 reply = await old_session.send_command(name, {"count": "counters"}, first_reply["port"])
-                self.record_event("value", promise="SEC-1", actual=reply["ok"], expected=[0], reply=reply)
+                self.record_event("value", promise="revocation", actual=reply["ok"], expected=[0], reply=reply)
 
     async def run_clients(self) -> None:
         session, databases = Session(self), ["shared_0", "shared_1", "shared_2"]
@@ -351,21 +355,21 @@ def check_events(events: Sequence[Document]) -> tuple[list[str], Counter[str]]:
                 candidates.append(rows)
         elif kind == "write" and event["status"] == "ok":
             del states[owner][0]
-            record_check("TXN-1", event["counts"] == expected_counts[owner], event)
+            record_check("serializability", event["counts"] == expected_counts[owner], event)
         elif kind == "read_start":
             readable_states[owner][event["serial"]] = list(states[owner])
         elif kind == "read":
             candidates, rows = readable_states[owner].pop(event["serial"]), dict(event["rows"])
             is_part = event["code"] != 0 and any(rows.items() <= candidate.items() for candidate in candidates)
             is_correct = len(rows) == len(event["rows"]) and (is_part or rows in candidates)
-            record_check("TXN-16" if event["code"] else "DUR-1", is_correct, event)
+            record_check("cursor_snapshot" if event["code"] else "durability", is_correct, event)
         elif kind == "count" and event["reply"]["ok"]:
-            record_check("QRY-8", event["reply"]["n"] in map(len, states[owner]), event)
+            record_check("exact_statistics", event["reply"]["n"] in map(len, states[owner]), event)
         elif kind == "value":
             record_check(event["promise"], event["actual"] in event["expected"], event)
         elif kind == "request" and event["database"].startswith("shared"):
             codes = {"find": {2}, "dropIndexes": {26, 27}, "collMod": {26, 27}}.get(next(iter(event["command"])), set())
-            record_check("ERR-6", get_code(event["reply"]) in ACCEPTED_CODES | codes, event)
+            record_check("error_codes", get_code(event["reply"]) in ACCEPTED_CODES | codes, event)
     return violations, counts
 
 
@@ -375,7 +379,9 @@ def run_record(cluster: Cluster, fault_names: Sequence[str], fault_count: int, t
     inject_concurrent_faults(injector, fault_names, fault_count)
     nodes = list(injector.replicas.values())
     wait_until_ready(nodes)
-    failures = [f"DUR-5 {node.name} {node.fetch_endpoint('/ready')}" for node in nodes if not node.is_ready()]
+    failures = [
+        f"replica_recovery {node.name} {node.fetch_endpoint('/ready')}" for node in nodes if not node.is_ready()
+    ]
     (directory / "healed").touch()
     load.join(180)
     require_condition(load.exitcode == 0, f"the load finishes, but exitcode={load.exitcode} and {failures=}")

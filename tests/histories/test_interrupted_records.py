@@ -228,13 +228,14 @@ def find_outcome_violations(operation: Operation, lists: dict[int, list[int]]) -
     counts = [lists[key].count(operation.token) for key in operation.keys]
     is_rejected = all(has_label(reply, "NoWritesPerformed") or get_code(reply) < -1 for reply in operation.outcomes)
     conditions = {
-        "TXN-8": max(counts) > 1
+        "exactly_once": max(counts) > 1
         or any(reply.get("last_token", operation.token) != operation.token for reply in operation.outcomes),
-        "TXN-17": min(counts) != max(counts),
-        "DUR-1": operation.acknowledgement_time is not None and not all(counts),
-        "TXN-9": any(counts) and any(has_label(reply, "TransientTransactionError") for reply in operation.outcomes),
-        "ERR-2": any(counts) and is_rejected,
-        "TXN-2": any(lists[key][: len(tokens)] != tokens for key, tokens in operation.reads),
+        "atomic_commit": min(counts) != max(counts),
+        "durability": operation.acknowledgement_time is not None and not all(counts),
+        "outcome_retention": any(counts)
+        and any(has_label(reply, "TransientTransactionError") for reply in operation.outcomes),
+        "refused_write": any(counts) and is_rejected,
+        "snapshot_read": any(lists[key][: len(tokens)] != tokens for key, tokens in operation.reads),
     }
     return [promise for promise, is_violated in conditions.items() if is_violated]
 
@@ -274,13 +275,13 @@ def find_violations(cluster: Cluster, record: Record) -> dict[str, list[object]]
             for promise in find_outcome_violations(operation, lists):
                 violations[promise].append((operation.token, operation.start_time, operation.outcomes))
         if cycle := find_dependency_cycle(operations, lists):
-            violations["TXN-1"].append(cycle)
+            violations["serializability"].append(cycle)
         committed_tokens = {-1, *itertools.chain(*lists.values())}
         for database, tokens, row_count, is_complete in record.scans:
             if database == name and (len(tokens) > 1 or not is_complete or set(tokens) - committed_tokens):
-                violations["TXN-16"].append((database, tokens, row_count))
+                violations["cursor_snapshot"].append((database, tokens, row_count))
     if record.unexpected_replies:
-        violations["ERR-6"] = record.unexpected_replies
+        violations["error_codes"] = record.unexpected_replies
     return violations
 
 
@@ -311,7 +312,7 @@ def test_interrupted_record(small_cluster: Cluster, concurrent_fault_count: int)
     violations = find_violations(small_cluster, record)
     panics = [path.name for path in injector.record_directory.glob("*.log") if "panic" in path.read_text()]
     if panics or injector.unexpected_exits:
-        violations["QRY-14"] = [*panics, *injector.unexpected_exits]
+        violations["no_panic"] = [*panics, *injector.unexpected_exits]
     acknowledged_count = sum(operation.acknowledgement_time is not None for operation in record.operations)
     require_condition(violations or acknowledged_count > 100, "over 100 writes were acknowledged")
     summary = {promise: (len(details), str(details[0])[:900]) for promise, details in violations.items()}

@@ -143,7 +143,7 @@ class RecordChecker:
         for event in self.events["order"]:
             code, expected = event["codes"][-1], list(range(len(event["codes"]) - 1))
             allowed = [expected] if code == 0 else [expected, None] if code in UNKNOWN_CODES else [None]
-            self.record_check("TXN-11", rows.get(event["id"]) in allowed, event, rows.get(event["id"]))
+            self.record_check("concurrent_statements", rows.get(event["id"]) in allowed, event, rows.get(event["id"]))
 
     def check_queries(self, reference: Database) -> None:
         """Replay the committed transactions on MongoDB in their commit order."""
@@ -152,16 +152,20 @@ class RecordChecker:
         counts, latest_start_time = Counter(final["order"][0]["ids"]), 0
         for event in events.values():
             allowed = {"ok": [1], "failed": [0], "unknown": [0, 1]}[event["outcome"]]
-            self.record_check("DUR-1" if event["outcome"] == "ok" else "ERR-1", counts[event["id"]] in allowed, event)
+            self.record_check(
+                "durability" if event["outcome"] == "ok" else "transient_error", counts[event["id"]] in allowed, event
+            )
         for event in (events[value] for value in counts):
             latest_start_time = max(latest_start_time, event["start"])
-            self.record_check("TXN-1", event["outcome"] != "ok" or event["end"] > latest_start_time, event)
+            self.record_check("serializability", event["outcome"] != "ok" or event["end"] > latest_start_time, event)
             for command, actual in event["steps"]:
                 reply = reference.command({name: value for name, value in command.items() if name != "batchSize"})
                 reply |= {"documents": reply["cursor"]["firstBatch"]} if "cursor" in reply else {}
-                promise = {"find": "QRY-1", "aggregate": "QRY-3"}.get(next(iter(command)), "QRY-2")
+                promise = {"find": "find_result", "aggregate": "aggregate_result"}.get(
+                    next(iter(command)), "update_result"
+                )
                 self.record_check(promise, summarize_reply(reply) == actual, command, actual, summarize_reply(reply))
-        self.record_check("QRY-7", list(reference.rows.find().sort("_id")) == final["rows"], reference.name)
+        self.record_check("scan_order", list(reference.rows.find().sort("_id")) == final["rows"], reference.name)
 
     def check_erasure(self, locations: dict[str, set[str]]) -> None:
         for event in self.events["erasure"]:
@@ -172,7 +176,7 @@ class RecordChecker:
                 if event["action"] == "move" or final["rows"]:
                     self.check_counts["visible markers"] += bool(paths)
                     paths = {path for path in paths if not path.startswith(f"{final['home']}-store")}
-                promise = "ERA-1" if event["action"] in ("drop", "move") else "ERA-2"
+                promise = "database_erasure" if event["action"] in ("drop", "move") else "value_erasure"
                 self.record_check(promise, not paths, event["database"], event["action"], kind, marker, paths)
 
     def check_chain(self, final: Event, losses: list[tuple[str, float, float]]) -> None:
@@ -189,7 +193,9 @@ class RecordChecker:
                 ancestors.add(link_id)
                 link_id = parents.get(link_id)
             has_returned = any(loss_times[one] < link["start"] for one in ancestors & loss_times.keys())
-            self.record_check("REC-5", not has_returned, "a lost write has returned", link | {"ids": link["ids"][-3:]})
+            self.record_check(
+                "state_after_override", not has_returned, "a lost write has returned", link | {"ids": link["ids"][-3:]}
+            )
             missing = [one for one in links if one["end"] < link["start"] and one["ids"][-1] not in ancestors]
             if missing := [one for one in missing if one["ids"][-1] not in loss_times]:
                 is_explained = any(
@@ -197,16 +203,18 @@ class RecordChecker:
                     for group, start, end in losses
                 )
                 summary = [(one["ids"][-1], one["home"], round(one["start"], 2)) for one in (*missing, link)]
-                self.record_check("REC-3", is_explained, final["database"], len(missing), summary[:2], summary[-4:])
+                self.record_check(
+                    "override_losses", is_explained, final["database"], len(missing), summary[:2], summary[-4:]
+                )
                 loss_times |= {one["ids"][-1]: link["end"] for one in missing}
         for drop in select_events("drop"):
             is_dropped = set(final["codes"]) == {26} and all(link["start"] < drop["end"] for link in links)
-            self.record_check("NAME-3", is_dropped, drop, final)
+            self.record_check("dropped_data", is_dropped, drop, final)
         may_be_missing = select_events("drop_attempt") or (select_events("creation")[0]["code"] and not links)
         allowed = [{0}] + [{96}] * bool(losses) + [{26}] * bool(may_be_missing)
         # A catalog that loses commits can leave a name without data, whose requests time out.
         allowed += [{-1}] * bool(may_be_missing and any(group == "catalog" for group, _, _ in losses))
-        self.record_check("REC-6", set(final["codes"]) in allowed and final["drop_code"] in (0, 26), final)
+        self.record_check("lost_database", set(final["codes"]) in allowed and final["drop_code"] in (0, 26), final)
 
 
 def start_reference(cluster: Cluster) -> Client:
@@ -239,8 +247,10 @@ def run_record(cluster: Cluster, workload: str, fault_lists: Sequence[Sequence[s
     load.join(150)
     require_condition(load.exitcode == 0, f"the load finishes, but exitcode={load.exitcode}")
     checker = RecordChecker(pickle.loads((directory / "events.pickle").read_bytes()))
-    checker.record_check("DUR-5", not reasons and not injector.unexpected_exits, reasons, injector.unexpected_exits)
-    checker.record_check("REC-4", not injector.failed_recoveries, injector.failed_recoveries)
+    checker.record_check(
+        "replica_recovery", not reasons and not injector.unexpected_exits, reasons, injector.unexpected_exits
+    )
+    checker.record_check("override_recovery", not injector.failed_recoveries, injector.failed_recoveries)
     for final in checker.events["final_chain"]:
         checker.check_chain(final, injector.losses)
     if workload != "chains":
@@ -253,7 +263,9 @@ def run_record(cluster: Cluster, workload: str, fault_lists: Sequence[Sequence[s
     (directory / "violations.txt").write_text("".join(lines))
     violations = {promise: (len(details), details[0][:400]) for promise, details in checker.violations.items()}
     counts = dict(sorted(checker.check_counts.items()))
-    require_condition(violations or counts.get("DUR-1", counts.get("REC-5", 0)) > 100, "over 100 writes succeeded")
+    require_condition(
+        violations or counts.get("durability", counts.get("state_after_override", 0)) > 100, "over 100 writes succeeded"
+    )
     print(f"{violations=}, loss_count={len(injector.losses)}, check_counts={counts}")
     assert not violations
 

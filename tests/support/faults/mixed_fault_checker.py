@@ -111,27 +111,29 @@ class Checker:
             votes = [has_quorum(working["catalog"], region) for region in regions]
             is_connected = front not in failed_names and has_quorum({front}, "catalog") and any(map(has_proof, regions))
             if is_connected and 2 * sum(votes) + votes[0] > len(regions):
-                self.record_check("BRIEF-17", reply.get("code") == 11, front, probe, failed_names)
+                self.record_check("revocation_in_all_regions", reply.get("code") == 11, front, probe, failed_names)
             return
         if probe["home"] == "moving":
             nodes = {front}.union(*working.values())
             if front not in failed_names and all(has_quorum(nodes, region) for region in regions):
-                self.record_check("MOVE-3", reply.get("n") == 1, front, probe, failed_names)
+                self.record_check("write_pause", reply.get("n") == 1, front, probe, failed_names)
             return
         if front in failed_names or not has_quorum({front}, probe["home"]) or not any(map(has_proof, regions)):
             return
-        promise = "DUR-3" if failed_names & set(groups[probe["home"]]) else "OUT-3"
+        promise = "leader_failover" if failed_names & set(groups[probe["home"]]) else "majority_availability"
         if not has_proof(front.rsplit("-", 2)[0]):
-            promise = "OUT-6"
+            promise = "minority_refusal"
         elif not has_quorum({front}, "catalog"):
-            promise = "OUT-4"
+            promise = "catalog_outage"
         self.record_check(promise, reply.get("n") == 1, front, probe, failed_names)
 
     def check_outcome(self, event: Event, counts: set[int]) -> None:
         """`counts` has the number of occurrences of each of the operation's writes in the final state."""
-        promise, allowed = {"ok": ("DUR-1", [{1}]), "failed": ("ERR-2", [{0}]), "unknown": ("ERR-3", [{0}, {1}])}[
-            event["outcome"]
-        ]
+        promise, allowed = {
+            "ok": ("durability", [{1}]),
+            "failed": ("refused_write", [{0}]),
+            "unknown": ("unknown_outcome", [{0}, {1}]),
+        }[event["outcome"]]
         self.record_check(promise, counts in allowed, counts, event)
 
     def check_lists(self, database: str) -> None:
@@ -149,15 +151,15 @@ class Checker:
             graph.add(("end", index), ("end", index - 1), *([] if event["outcome"] == "unknown" else [event["id"]]))
             graph.add(event["id"], ("end", bisect.bisect_left(end_times, event["start"]) - 1))
             for key, values in event["reads"].items():
-                self.record_check("TXN-2", final[key][: len(values)] == values, event, final[key])
+                self.record_check("snapshot_read", final[key][: len(values)] == values, event, final[key])
                 graph.add(event["id"], *values[-1:])
                 for successor in set(final[key][len(values) : len(values) + 1]) - {event["id"]}:
                     graph.add(successor, event["id"])
         try:
             graph.prepare()
-            self.check_counts["TXN-1"] += len(events)
+            self.check_counts["serializability"] += len(events)
         except graphlib.CycleError as error:
-            self.record_check("TXN-1", False, [event for event in events if event["id"] in error.args[1]])
+            self.record_check("serializability", False, [event for event in events if event["id"] in error.args[1]])
 
     def check_table(self, database: str) -> None:
         final, events = self.events["final", database][0], self.events["table", database]
@@ -167,13 +169,13 @@ class Checker:
         states: list[dict[int, Event]] = [{}]
         for event in commits:
             states.append(dict(states[-1]))
-            self.record_check("TXN-13", replay_steps(states[-1], event["steps"]), event, states[-2])
+            self.record_check("serial_replay", replay_steps(states[-1], event["steps"]), event, states[-2])
             latest_start_time = max(latest_start_time, event["start"])
-            self.record_check("TXN-1", event["outcome"] != "ok" or event["end"] > latest_start_time, event)
+            self.record_check("serializability", event["outcome"] != "ok" or event["end"] > latest_start_time, event)
         rows = {row["_id"]: row for row in final["rows"] if row["_id"] < 1000}
-        self.record_check("DUR-1", rows == states[-1], database, rows, states[-1])
+        self.record_check("durability", rows == states[-1], database, rows, states[-1])
         totals = {row["total"] for row in final["rows"] if row["_id"] >= 1000}
-        self.record_check("TXN-17", len(totals) == 1, database, totals)
+        self.record_check("atomic_commit", len(totals) == 1, database, totals)
         start_times = list(itertools.accumulate((event["start"] for event in commits), max))
         end_times = [event["end"] if event["outcome"] == "ok" else math.inf for event in commits]
         end_times = list(itertools.accumulate(reversed(end_times), min))[::-1]
@@ -186,13 +188,13 @@ class Checker:
                     if backup["source"] == database
                 )
                 is_complete = len(restore["rows"]) - len(rows) == len(final["rows"]) - len(states[-1])
-                self.record_check("BAK-1", is_current and is_complete and rows == states[length], restore)
+                self.record_check("backup_snapshot", is_current and is_complete and rows == states[length], restore)
         for event in events:
             self.check_outcome(event, {counts[event["id"]]})
             if event["steps"] and not counts[event["id"]]:
                 first, last = bisect.bisect(end_times, event["start"]), bisect.bisect(start_times, event["end"])
                 has_snapshot = any(replay_steps(dict(state), event["steps"]) for state in states[first : last + 1])
-                self.record_check("TXN-2", has_snapshot, event, states[first])
+                self.record_check("snapshot_read", has_snapshot, event, states[first])
 
     def check_name(self, database: str) -> None:
         writes = {event["id"]: event for event in self.events["name_write", database]}
@@ -201,16 +203,16 @@ class Checker:
         rejections = {event["generation"]: event for event in self.events["rejected_generation", database]}
         for read in self.events["name_read", database]:
             generation, values = read["generation"], read["values"]
-            self.record_check("TXN-8", len(set(values)) == len(values), read)
-            self.record_check("BAK-9", generation not in rejections, read, rejections.get(generation))
+            self.record_check("exactly_once", len(set(values)) == len(values), read)
+            self.record_check("staged_database", generation not in rejections, read, rejections.get(generation))
             drop = next((drop for drop in reversed(drops) if drop["end"] < read["start"]), None)
             for write in (writes[value] for value in values if value in writes):
-                self.record_check("ERR-2", write["outcome"] != "failed", write, read)
+                self.record_check("refused_write", write["outcome"] != "failed", write, read)
                 is_dropped = drop and write["outcome"] == "ok" and write["end"] < drop["start"]
-                self.record_check("NAME-3", not is_dropped, write, drop, read)
+                self.record_check("dropped_data", not is_dropped, write, drop, read)
             if generation not in creation_times:
                 continue
-            self.record_check("NAME-3", not drop or generation >= drop["next_generation"], drop, read)
+            self.record_check("dropped_data", not drop or generation >= drop["next_generation"], drop, read)
             for value in values:
                 generations[value].add(generation)
             drop_time = next((drop["start"] for drop in drops if drop["next_generation"] > generation), math.inf)
@@ -221,14 +223,14 @@ class Checker:
                 and write["outcome"] == "ok"
                 and write["id"] not in values
             ]
-            self.record_check("DUR-1", not missing, missing, read)
+            self.record_check("durability", not missing, missing, read)
         for generation, creation_time in creation_times.items():
             drop_time = next((drop["start"] for drop in drops if drop["next_generation"] > generation), math.inf)
             for read in self.events["name_read", database]:
                 if creation_time < read["start"] and read["end"] < drop_time:
-                    self.record_check("NAME-4", read["generation"] == generation, generation, read)
+                    self.record_check("control_order", read["generation"] == generation, generation, read)
         for value, containing in generations.items():
-            self.record_check("TXN-8", len(containing) == 1, writes.get(value), containing)
+            self.record_check("exactly_once", len(containing) == 1, writes.get(value), containing)
 
     def check_user(self, user: str) -> None:
         changes = self.events["user", user]
@@ -238,10 +240,10 @@ class Checker:
             if reply["ok"] or reply["code"] == 26:
                 revocations = [change for change in later if not reply["ok"] or change["password"] != own["password"]]
                 age_s = reply["start"] - revocations[0]["end"] if revocations else -1
-                self.record_check("SEC-1", age_s < REVOCATION_TIMEOUT_S * self.has_faults, age_s, event)
+                self.record_check("revocation", age_s < REVOCATION_TIMEOUT_S * self.has_faults, age_s, event)
             elif reply.get("loginCode") == 18:
                 is_new = reply["start"] < own["end"] + NEW_NAME_TIMEOUT_S * self.has_faults
-                self.record_check("NAME-1", is_new or (later and reply["end"] > later[0]["start"]), own, event)
+                self.record_check("name_visibility", is_new or (later and reply["end"] > later[0]["start"]), own, event)
 
     def check_expiry(self, database: str) -> None:
         versions, reads = self.events["schema", None], self.events["ttl_read", database]
@@ -257,9 +259,9 @@ class Checker:
             if absent_time is not None:
                 due_time = insert["due_time"] - 0.01
                 is_due = any(start < absent_time and due_time < min(end, absent_time) for start, end in short_periods)
-                self.record_check("SCH-6", is_due, insert, absent_time)
+                self.record_check("ttl_deletion", is_due, insert, absent_time)
                 has_returned = any(read["start"] > absent_time and insert["id"] in read["ids"] for read in later_reads)
-                self.record_check("TXN-19", not has_returned, insert, absent_time)
+                self.record_check("permanent_expiry", not has_returned, insert, absent_time)
 
     def check_validation(self, database: str) -> None:
         versions, rejection_times = {event["revision"]: event for event in self.events["schema", None]}, {}
@@ -267,9 +269,11 @@ class Checker:
             reply, revision = event["reply"], event["revision"]
             stricter = versions.get(revision + 1, {"start": math.inf, "end": math.inf})
             if reply.get("writeErrors", [{}])[0].get("code") == 121:
-                self.record_check("SCH-4", reply["end"] > stricter["start"] and "revision" in str(reply), event)
+                self.record_check(
+                    "schema_validation", reply["end"] > stricter["start"] and "revision" in str(reply), event
+                )
                 rejection_times[revision] = reply["end"]
             elif reply.get("n"):
-                self.record_check("SCH-1", revision not in rejection_times, event)
+                self.record_check("schema_adoption", revision not in rejection_times, event)
                 age_s = reply["start"] - stricter["end"]
-                self.record_check("SCH-2", age_s < PROOF_TIMEOUT_S * self.has_faults, age_s, event)
+                self.record_check("schema_propagation", age_s < PROOF_TIMEOUT_S * self.has_faults, age_s, event)

@@ -170,7 +170,7 @@ class Client:
         if codes == {0} and random.random() < 0.04:
             target, command = random.choice([("static_a", {"find": "rows"}), (database, {"count": "rows"})])
             reply = await self.send_command(target, command | self.build_fields(), port)
-            self.load.expect_codes("TXN-5", reply, 263)
+            self.load.expect_codes("unsupported_statement", reply, 263)
             codes.add(get_code(reply))
         tokens = [{"recoveryToken": reply["recoveryToken"]} for reply in replies if "recoveryToken" in reply]
         token = random.choice(tokens or [{}])
@@ -188,14 +188,14 @@ class Client:
                 outcomes.add("ok" if reply["ok"] else "failed")
             if get_code(reply) == 112:
                 has_write = any(next(iter(command)) not in ("find", "aggregate") for command in commands)
-                self.load.expect_condition("TXN-4", has_write and is_transient(reply), reply)
+                self.load.expect_condition("conflict_error", has_write and is_transient(reply), reply)
             if outcomes and random.random() < 0.85:
                 break
             port = random.choice([port, self.load.choose_sibling(port), self.load.choose_port()])
         if any(reply.get("nModified") or reply.get("upserted") for reply in replies):
-            self.load.expect_condition("ERR-1", len(outcomes) < 2, (database, commands, reply))
+            self.load.expect_condition("transient_error", len(outcomes) < 2, (database, commands, reply))
         if codes != {0}:
-            promise = "ERR-4" if codes & {50, 11601} else "TXN-7"
+            promise = "interrupted_statement" if codes & {50, 11601} else "failed_statement"
             self.load.expect_condition(promise, "ok" not in outcomes, (mode, codes, self.driver_name, replies))
             return "failed", replies
         return "ok" if "ok" in outcomes else "failed" if outcomes else "unknown", replies
@@ -263,8 +263,8 @@ class Load:
                 outcome, replies = await client.run_write(database, command, random.random() < 0.75)
                 results = [(reply.get("value") or {}).get("values", []) for reply in replies if not get_code(reply)]
                 if len(results) > 1:
-                    self.expect_condition("TXN-8", all(result == results[0] for result in results), replies)
-                self.expect_codes("TXN-4", replies[-1], 0)
+                    self.expect_condition("exactly_once", all(result == results[0] for result in results), replies)
+                self.expect_codes("conflict_error", replies[-1], 0)
                 reads = {keys[0]: results[0]} if results and mode == "modify" else {}
             else:
                 written_keys = [key for key in keys if random.random() < 0.55]
@@ -379,7 +379,7 @@ class Load:
                 previous = [backup] if is_restored else [*previous, backup]
                 lookup = {"$lookup": {"from": "rows", "pipeline": [], "as": "rows"}}
                 reply = await client.repeat_command("copy", {"aggregate": "order", "pipeline": [lookup], "cursor": {}})
-                self.expect_condition("BAK-4", reply["ok"] or not is_restored, reply)
+                self.expect_condition("atomic_restore", reply["ok"] or not is_restored, reply)
                 for row in get_batch(reply) if reply["ok"] else []:
                     self.record_event("restore", candidates=previous, order=row["ids"], rows=row["rows"])
             await asyncio.sleep(0.5)
@@ -415,7 +415,9 @@ class Load:
                 results = [sorted((row["_id"], row["token"]) for row in reply["documents"]) for reply in replies]
                 tokens = [one for _, token in results[1] for one in (token if isinstance(token, list) else [token])]
                 is_met = results[0] == results[1] and results[2] == results[3] and len(set(tokens)) == len(tokens)
-                self.expect_condition("QRY-5", is_met, (list(map(len, results)), len(tokens) - len(set(tokens))))
+                self.expect_condition(
+                    "index_consistency", is_met, (list(map(len, results)), len(tokens) - len(set(tokens)))
+                )
             await client.send_command("builds", {"dropIndexes": "rows", "index": "token"})
             await asyncio.sleep(0.3)
 
@@ -439,8 +441,8 @@ class Load:
         if random.random() < 0.5:
             settled = await client.send_command("admin", {"moveDatabase": database, "toRegion": target}, timeout_s=8)
             if settled["ok"]:
-                self.expect_condition("MOVE-7", settled["region"] == target, (database, target, settled))
-        promise = "MOVE-9" if settled["ok"] else "MOVE-8"
+                self.expect_condition("move_result", settled["region"] == target, (database, target, settled))
+        promise = "move_order" if settled["ok"] else "move_cancellation"
         if not settled["ok"]:
             settled = await client.repeat_command("admin", {"cancelMove": database})
         self.expect_codes(promise, settled, 0)
@@ -453,7 +455,9 @@ class Load:
                 not database.startswith("ttl_")
                 and (reply := await client.send_command(database, {"find": "none"}))["ok"]
             ):
-                self.expect_condition("MOVE-2", self.get_home(reply) == settled["region"], (database, settled, reply))
+                self.expect_condition(
+                    "remote_request", self.get_home(reply) == settled["region"], (database, settled, reply)
+                )
             await asyncio.sleep(random.random() * 0.5)
 
     async def run_move_client(self, databases: list[str]) -> None:
@@ -480,12 +484,14 @@ class Load:
                 self.record_event("drop", database=database, start=reply["start"], next_generation=generation)
             else:
                 reply = await client.repeat_command(database, {"dropDatabase": 1})
-                self.expect_codes("NAME-5", reply, *([0, 26] if reply["was_unknown"] else [0] if exists else [26]))
+                self.expect_codes(
+                    "refused_control_command", reply, *([0, 26] if reply["was_unknown"] else [0] if exists else [26])
+                )
                 self.record_event("drop", database=database, start=reply["start"], next_generation=generation)
                 reply = await client.repeat_command("admin", {"createDatabase": database, "region": region})
-                self.expect_codes("NAME-2", reply, 0)
+                self.expect_codes("repeated_creation", reply, 0)
                 reply = await client.repeat_command(database, marker | client.take_write_fields(), (26,))
-                self.expect_codes("NAME-3", reply, 0, *([11000] if reply["was_unknown"] else []))
+                self.expect_codes("dropped_data", reply, 0, *([11000] if reply["was_unknown"] else []))
             exists = True
             self.record_event("generation", database=database, generation=generation)
             await (self.move_database(client, database) if random.random() < 0.4 else asyncio.sleep(random.random()))
@@ -534,7 +540,7 @@ class Load:
                 "drop": {"dropUser": user},
             }
             reply = await client.repeat_command("admin", commands[action])
-            self.expect_codes("NAME-5", reply, 0, *([11, 51003] if reply["was_unknown"] else []))
+            self.expect_codes("refused_control_command", reply, 0, *([11, 51003] if reply["was_unknown"] else []))
             exists = action != "drop"
             self.record_event("user", user=user, version=version, password=exists and password, start=reply["start"])
             duration_s = random.choice([1, 3, 9])
@@ -559,11 +565,11 @@ class Load:
         collections = {"rows": {"indexes": indexes}, "checked": {"validator": {"revision": {"$gte": revision}}}}
         command = {"applySchema": "ttl", "collections": collections, "expectedVersion": revision - 1}
         reply = await client.repeat_command("admin", command)
-        self.expect_condition("SCH-5", reply.get("version") == revision, (revision, reply))
+        self.expect_condition("expected_version", reply.get("version") == revision, (revision, reply))
         self.record_event("schema", revision=revision, ttl_s=ttl_s, start=reply["start"])
         self.revision = revision
         stale_command = command | {"collections": {"stale": {}}}
-        self.expect_codes("SCH-5", await client.send_command("admin", stale_command), 112)
+        self.expect_codes("expected_version", await client.send_command("admin", stale_command), 112)
 
     async def run_schema_owner(self) -> None:
         client = Client(self)
@@ -632,7 +638,7 @@ class Load:
             for index in get_batch(indexes) if indexes["ok"] else []:
                 if (reply := await client.repeat_command(name, command | {"hint": index["name"]}))["ok"]:
                     is_equal = sorted(get_batch(reply), key=lambda row: row["_id"]) == rows
-                    self.expect_condition("QRY-5", is_equal, (name, index))
+                    self.expect_condition("index_consistency", is_equal, (name, index))
         for name in self.ttl_names:
             await self.read_ttl_rows(client, name)
 
@@ -641,11 +647,11 @@ class Load:
             for name in self.list_names + self.table_names + self.ttl_names:
                 command = {"insert": "final", "documents": [{}]} | client.take_write_fields()
                 reply = await client.send_command(name, command, port, 10)
-                self.expect_condition("DUR-3", not get_code(reply), (name, reply))
+                self.expect_condition("leader_failover", not get_code(reply), (name, reply))
 
         await asyncio.gather(*map(check_front, self.ports))
         reply = await client.repeat_command("admin", {"listMoves": 1})
-        self.expect_condition("MOVE-5", not reply["moves"], reply)
+        self.expect_condition("interrupted_move", not reply["moves"], reply)
 
     async def run_clients(self, create_extra_clients: Any) -> None:
         client, directory = Client(self), self.settings.directory
@@ -682,12 +688,12 @@ class Load:
         while not (directory / "healed").exists():
             await asyncio.sleep(0.2)
         finished, pending = await asyncio.wait(tasks, timeout=40)
-        self.expect_condition("ERR-6", not pending, pending)
+        self.expect_condition("error_codes", not pending, pending)
         for task in finished:
             task.result()
         await asyncio.sleep(3)
         _, pending = await asyncio.wait([asyncio.create_task(self.read_final_state(client))], timeout=60)
-        self.expect_condition("DUR-3", not pending, "the final reads did not finish in 60 s")
+        self.expect_condition("leader_failover", not pending, "the final reads did not finish in 60 s")
 
 
 def run_load(settings: LoadSettings, create_extra_clients: Any) -> None:

@@ -16,21 +16,26 @@ ROLE_PATTERNS = dict.fromkeys(["read", "readWrite", "dbOwner", "userAdmin"], "st
 )
 # The promise, the database, the command, and the roles that may run it.
 PERMISSIONS = [
-    ("SEC-5", "static_a", {"find": "none"}, "read readWrite dbOwner backup"),
-    ("SEC-5", "static_a", build_update("rows", {"_id": 0}, {"$inc": {"count": 1}}), "readWrite dbOwner"),
-    ("SEC-5", "static_a", {"collMod": "rows", "validationLevel": "strict"}, "dbOwner"),
-    ("SEC-5", "static_a", {"compact": "rows"}, "dbOwner"),
-    ("SEC-5", "static_a", {"insert": "other", "documents": [{}], "bypassDocumentValidation": True}, "dbOwner"),
-    ("SEC-5", "admin", {"cancelMove": "static_a"}, "dbOwner"),
-    ("SEC-4", "static_b", {"find": "none"}, "backup"),
-    ("SEC-4", "static_b", {"dropDatabase": 1}, ""),
-    ("SEC-11", "missing", {"insert": "rows", "documents": [{}]}, ""),
-    ("SEC-6", "admin", {"serverStatus": 1}, "clusterMonitor"),
-    ("SEC-6", "admin", {"createUser": "other", "pwd": PASSWORD, "roles": [build_role("root", "admin")]}, ""),
-    ("SEC-6", "admin", {"applySchema": "table", "collections": {}}, ""),
-    ("SEC-7", "admin", {"updateUser": "read", "roles": [build_role("dbOwner", "static_a")]}, ""),
-    ("SEC-7", "admin", {"dropUser": "backup"}, ""),
-    ("SEC-10", "admin", {"killAllSessions": []}, ""),
+    ("role_privileges", "static_a", {"find": "none"}, "read readWrite dbOwner backup"),
+    ("role_privileges", "static_a", build_update("rows", {"_id": 0}, {"$inc": {"count": 1}}), "readWrite dbOwner"),
+    ("role_privileges", "static_a", {"collMod": "rows", "validationLevel": "strict"}, "dbOwner"),
+    ("role_privileges", "static_a", {"compact": "rows"}, "dbOwner"),
+    (
+        "role_privileges",
+        "static_a",
+        {"insert": "other", "documents": [{}], "bypassDocumentValidation": True},
+        "dbOwner",
+    ),
+    ("role_privileges", "admin", {"cancelMove": "static_a"}, "dbOwner"),
+    ("database_isolation", "static_b", {"find": "none"}, "backup"),
+    ("database_isolation", "static_b", {"dropDatabase": 1}, ""),
+    ("hidden_existence", "missing", {"insert": "rows", "documents": [{}]}, ""),
+    ("admin_privileges", "admin", {"serverStatus": 1}, "clusterMonitor"),
+    ("admin_privileges", "admin", {"createUser": "other", "pwd": PASSWORD, "roles": [build_role("root", "admin")]}, ""),
+    ("admin_privileges", "admin", {"applySchema": "table", "collections": {}}, ""),
+    ("user_admin_scope", "admin", {"updateUser": "read", "roles": [build_role("dbOwner", "static_a")]}, ""),
+    ("user_admin_scope", "admin", {"dropUser": "backup"}, ""),
+    ("session_ownership", "admin", {"killAllSessions": []}, ""),
 ]
 
 
@@ -44,28 +49,32 @@ class RuleClient:
             role = random.choice(list(ROLE_PATTERNS))
             reply = await self.users[role].send_command(database, command) | {"role": role, "command": command}
             self.load.expect_codes(promise, reply, 0 if role in roles.split() else 13)
-        self.load.expect_codes("SEC-8", await self.root.send_command("admin", {"dropUser": "root"}), 20)
+        self.load.expect_codes("last_root", await self.root.send_command("admin", {"dropUser": "root"}), 20)
         client = Client(self.load, random.choice(["read", "unknown"]), "wrong-password")
         reply = await client.send_command("static_a", {"find": "none"})
-        self.load.expect_codes("SEC-11", reply | {"code": reply.get("loginCode", reply.get("code"))}, 18)
+        self.load.expect_codes("hidden_existence", reply | {"code": reply.get("loginCode", reply.get("code"))}, 18)
         client = Client(self.load, "read", PASSWORD)
         if (reply := await client.send_command("admin", {"logout": 1}))["ok"]:
-            self.load.expect_codes("SEC-9", await client.send_command("static_a", {"find": "none"}, reply["port"]), 13)
+            self.load.expect_codes(
+                "login_required", await client.send_command("static_a", {"find": "none"}, reply["port"]), 13
+            )
         client.close_connections()
 
     async def check_foreign_ids(self) -> None:
         port, other = self.load.choose_port(), self.users["dbOwner"]
         if (reply := await self.root.send_command("static_a", {"find": "rows", "batchSize": 1}, port))["ok"]:
             get_more = {"getMore": Int64(reply["cursor"]["id"]), "collection": "rows"}
-            self.load.expect_codes("SEC-10", await other.send_command("static_a", get_more, port), 13, 43)
+            self.load.expect_codes("session_ownership", await other.send_command("static_a", get_more, port), 13, 43)
         self.root.number += 1
         reply = await self.root.run_statement("static_b", {"insert": "none", "documents": [{}]}, port, True)
         if "recoveryToken" in reply:
             commit = {"commitTransaction": 1} | self.root.build_fields()
             reply = await other.send_command("admin", commit | {"recoveryToken": reply["recoveryToken"]}, port)
-            self.load.expect_codes("SEC-4", reply, 13)
+            self.load.expect_codes("database_isolation", reply, 13)
             other_port = random.choice(list(set(self.load.ports) - {port}))
-            self.load.expect_codes("ERR-5", await self.root.send_command("admin", commit, other_port), 50940)
+            self.load.expect_codes(
+                "commit_at_other_front", await self.root.send_command("admin", commit, other_port), 50940
+            )
 
     async def check_revoked_transaction(self) -> None:
         name, port = f"user_{next(self.load.ids)}", self.load.choose_port()
@@ -75,7 +84,7 @@ class RuleClient:
             return
         client = Client(self.load, name, PASSWORD)
         reply = await client.run_statement("static_b", {"insert": "revoked", "documents": [{"_id": name}]}, port, True)
-        self.load.expect_codes("NAME-9", reply | {"code": reply.get("loginCode", reply.get("code"))}, 0)
+        self.load.expect_codes("copied_credentials", reply | {"code": reply.get("loginCode", reply.get("code"))}, 0)
         if "recoveryToken" in reply:
             commit = {"commitTransaction": 1, "recoveryToken": reply["recoveryToken"]} | client.build_fields()
             command: Document = random.choice([{"dropUser": name}, {"updateUser": name, "roles": []}])
@@ -85,7 +94,11 @@ class RuleClient:
             await revocation
             rows = get_batch(await self.root.repeat_command("static_b", {"find": "revoked", "filter": {"_id": name}}))
             if code in (0, 13, 251):
-                self.load.expect_condition("SEC-2" if code else "ERR-8", bool(rows) == (code == 0), (name, code))
+                self.load.expect_condition(
+                    "revoked_transaction" if code else "write_before_revocation",
+                    bool(rows) == (code == 0),
+                    (name, code),
+                )
         client.close_connections()
 
     async def check_bulk_commands(self) -> None:
@@ -94,29 +107,35 @@ class RuleClient:
         names = [f"{prefix}c", invalid_name, f"{prefix}a", f"{prefix}b"]
         reply = await self.root.send_command("admin", {"createDatabases": names, "region": region})
         if not reply["ok"]:
-            return self.load.expect_codes("NAME-6", reply, 0)
+            return self.load.expect_codes("bulk_command", reply, 0)
         codes = {names[error["index"]]: error["code"] for error in reply["errors"]}
-        self.load.expect_condition("NAME-10", invalid_name in codes, reply)
+        self.load.expect_condition("name_validation", invalid_name in codes, reply)
         listed_names = []
         page: Document = {"next": ""}
         while "next" in page:
             command = {"listDatabases": 1, "prefix": prefix, "limit": 2, "after": page["next"]}
             page = await self.root.repeat_command("admin", command)
             listed_names += [entry["name"] for entry in page["databases"]]
-        self.load.expect_condition("NAME-7", listed_names == sorted(set(listed_names) & set(names)), listed_names)
+        self.load.expect_condition(
+            "listing_order", listed_names == sorted(set(listed_names) & set(names)), listed_names
+        )
         is_met = all((name in listed_names) != (name in codes) or codes.get(name) in (6, 50, 262) for name in names)
-        self.load.expect_condition("NAME-6", is_met and reply["n"] + len(codes) == len(names), (reply, listed_names))
+        self.load.expect_condition(
+            "bulk_command", is_met and reply["n"] + len(codes) == len(names), (reply, listed_names)
+        )
 
     async def check_automatic_creation(self) -> None:
         name, client = f"auto_{next(self.load.ids)}", self.users["importer"]
-        self.load.expect_codes("NAME-8", await client.send_command(name, {"find": "rows"}), 0)
-        self.load.expect_codes("ERR-9", await self.root.send_command(name, {"find": "rows"}), 26)
+        self.load.expect_codes("auto_creation", await client.send_command(name, {"find": "rows"}), 0)
+        self.load.expect_codes("missing_database", await self.root.send_command(name, {"find": "rows"}), 26)
         inserts = [client.send_command(name, {"insert": "rows", "documents": [{"_id": index}]}) for index in range(3)]
         ids = {index for index, reply in enumerate(await asyncio.gather(*inserts)) if not get_code(reply)}
         if ids:
             reply = await self.root.repeat_command(name, {"find": "rows"})
             is_met = reply["ok"] and ids <= {row["_id"] for row in get_batch(reply)}
-            self.load.expect_condition("NAME-8", is_met and self.load.get_home(reply) == self.load.regions[1], reply)
+            self.load.expect_condition(
+                "auto_creation", is_met and self.load.get_home(reply) == self.load.regions[1], reply
+            )
 
     async def check_contention(self) -> None:
         """Change a document between a transaction's read and its commit."""
@@ -133,9 +152,13 @@ class RuleClient:
         if any(map(get_code, replies)):
             return
         reply = await self.root.send_command("admin", {"commitTransaction": 1} | self.root.build_fields(), port)
-        self.load.expect_codes("TXN-4" if reads_count else "TXN-12", reply, 112 if reads_count else 0)
+        self.load.expect_codes(
+            "conflict_error" if reads_count else "first_attempt_commit", reply, 112 if reads_count else 0
+        )
         if get_code(reply) == 112 and "definitions" not in reply["errmsg"]:
-            self.load.expect_condition("TXN-4", "counters" in reply["errmsg"] and str(row_id) in reply["errmsg"], reply)
+            self.load.expect_condition(
+                "conflict_error", "counters" in reply["errmsg"] and str(row_id) in reply["errmsg"], reply
+            )
 
     async def check_cursor(self) -> None:
         port, rows = self.load.choose_port(), []
@@ -145,12 +168,12 @@ class RuleClient:
             is_prefix = [row["_id"] for row in rows] == list(range(1000, 1000 + len(rows)))
             is_complete = reply["cursor"]["id"] or len(rows) == 300
             is_met = is_prefix and is_complete and len({row["total"] for row in rows}) == 1
-            self.load.expect_condition("TXN-16", is_met, rows)
+            self.load.expect_condition("cursor_snapshot", is_met, rows)
             if not reply["cursor"]["id"]:
                 return
             command = {"getMore": Int64(reply["cursor"]["id"]), "collection": "rows", "batchSize": 70}
             await asyncio.sleep(0.1)
-        self.load.expect_codes("MOVE-4", reply, 43)
+        self.load.expect_codes("move_switch", reply, 43)
 
     async def run_checks(self) -> None:
         checks = [getattr(self, name) for name in dir(self) if name.startswith("check_")]
@@ -163,7 +186,7 @@ class RuleClient:
         while self.load.is_running():
             reply = await self.root.send_command("list_0", command)
             if get_code(reply) not in FAULT_CODES | {14031}:
-                self.load.expect_condition("TXN-20", not previous or reply["value"]["time"] > previous, reply)
+                self.load.expect_condition("timestamp_order", not previous or reply["value"]["time"] > previous, reply)
                 previous = reply["value"]["time"]
             await asyncio.sleep(0.1)
 

@@ -155,10 +155,10 @@ class RecordLoad(Load):
             lookup = {"$lookup": {"from": "rows", "pipeline": [totals], "as": "totals"}}
             pipeline = [{"$collStats": {"storageStats": {}}}, lookup, {"$unwind": "$totals"}]
             reply = await client.send_command(database, {"aggregate": "rows", "pipeline": pipeline, "cursor": {}})
-            self.expect_codes("QRY-8", reply, 0, 26)
+            self.expect_codes("exact_statistics", reply, 0, 26)
             for row in get_batch(reply) if reply["ok"] else []:
                 is_exact = all(row["storageStats"][name] == row["totals"][name] for name in ("count", "size"))
-                self.expect_condition("QRY-8", is_exact, row)
+                self.expect_condition("exact_statistics", is_exact, row)
             await asyncio.sleep(0.2)
 
     async def run_limit_client(self) -> None:
@@ -175,15 +175,17 @@ class RecordLoad(Load):
                 outcome, _ = await client.run_transaction("limits", [insert], "serial")
             if outcome == "failed":
                 reply = await client.send_command("limits", {"count": "rows", "query": {"_id": {"$in": ids}}})
-                self.expect_condition("ERR-2", not reply.get("n"), (ids, reply))
+                self.expect_condition("refused_write", not reply.get("n"), (ids, reply))
             if (reply := await client.send_command("limits", {"dbStats": 1}))["ok"]:
-                self.expect_condition("LIM-2", reply["totalSize"] <= MAX_DATABASE_BYTES, reply)
+                self.expect_condition("database_size_limit", reply["totalSize"] <= MAX_DATABASE_BYTES, reply)
             if random.random() < 0.1:
                 deletes = [{"q": {"_id": {"$mod": [3, random.randrange(3)]}}, "limit": 0}]
                 reply = await client.send_command("limits", {"delete": "rows", "deletes": deletes})
-                self.expect_condition("LIM-2", "max_database_bytes" not in str(reply), reply)
+                self.expect_condition("database_size_limit", "max_database_bytes" not in str(reply), reply)
             row, code = random.choice([(nested, 15), ({"_id": "x" * 17_000}, 17280)])
-            self.expect_codes("LIM-1", await client.send_command("order", {"insert": "none", "documents": [row]}), code)
+            self.expect_codes(
+                "document_limits", await client.send_command("order", {"insert": "none", "documents": [row]}), code
+            )
             await asyncio.sleep(0.5)
 
     async def write_markers(self, client: Client, database: str) -> dict[str, str]:
@@ -317,7 +319,7 @@ class RecordLoad(Load):
         while not (directory / "scanned").exists():
             await asyncio.sleep(0.2)
         moves = await client.repeat_command("admin", {"listMoves": 1})
-        self.expect_condition("MOVE-5", not moves["moves"], moves)
+        self.expect_condition("interrupted_move", not moves["moves"], moves)
         semaphore = asyncio.Semaphore(16)
         created = [event["database"] for event in self.events if event["kind"] == "creation"]
         await asyncio.gather(*(self.read_final_chain(name, semaphore) for name in created))

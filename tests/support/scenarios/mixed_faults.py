@@ -448,15 +448,15 @@ def run_history(
     }
     for probe in checker.events["probe", None]:
         checker.check_probe(probe, fronts[probe["reply"]["port"]], injector.groups, injector.outages)
-    checker.record_check("DUR-5", is_ready, reasons)
-    checker.record_check("DUR-11", not injector.unexpected_exits, injector.unexpected_exits)
+    checker.record_check("replica_recovery", is_ready, reasons)
+    checker.record_check("no_node_exit", not injector.unexpected_exits, injector.unexpected_exits)
     for name in injector.nodes:
         panics = [line for line in (directory / f"{name}.log").read_text().splitlines() if "panic" in line]
-        checker.record_check("QRY-14", not panics, name, panics)
+        checker.record_check("no_panic", not panics, name, panics)
     lines = [f"{promise} {text}\n" for promise, details in checker.violations.items() for text in details]
     (directory / "violations.txt").write_text("".join(lines))
     violations = {promise: (len(details), details[0][:300]) for promise, details in checker.violations.items()}
-    require_condition(violations or checker.check_counts["DUR-1"] > 100, "over 100 writes were acknowledged")
+    require_condition(violations or checker.check_counts["durability"] > 100, "over 100 writes were acknowledged")
     print(f"{violations=}, check_counts={dict(sorted(checker.check_counts.items()))}")
     assert not violations
 
