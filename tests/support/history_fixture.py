@@ -10,7 +10,7 @@ from pathlib import Path
 from archives import mark_time, wait_for_archive
 from control import PASSWORD, wait_for_moves
 from data_fixture import FIXTURE_REGIONS, USER_ROLES, write_cluster_archive
-from harness import FIXTURE_DIRECTORY, Client, Cluster, run_hearthdb, wait_until
+from harness import FIXTURE_DIRECTORY, Client, Cluster, Document, run_hearthdb, wait_until
 
 HISTORY_FIXTURE_DIRECTORY = FIXTURE_DIRECTORY / "history"
 ARCHIVE_DIRECTORY_NAME, KEY_FILE_NAME = "archive", "archive.key"
@@ -22,7 +22,7 @@ NOTES = [
     {"_id": index, "text": text, "created": datetime(2020, 1, 2), "location": [index, index]}
     for index, text in enumerate(["morning runs", "evening swims", "running late"])
 ]
-RECENT_NOTE_VIEW = {"viewOn": "notes", "pipeline": [{"$match": {"_id": {"$gte": 2}}}]}
+RECENT_NOTE_VIEW: Document = {"viewOn": "notes", "pipeline": [{"$match": {"_id": {"$gte": 2}}}]}
 # The homes at the end, and at the time in `TIME_FILE_NAME`, when the databases have all notes but the last.
 FINAL_HOMES = {"user_home": "us-east", "user_moved": "eu-west", "user_replaced": "us-east", "user_undropped": "eu-west"}
 EARLIER_NAMES = sorted([*FINAL_HOMES, "user_dropped"])
