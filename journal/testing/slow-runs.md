@@ -30,3 +30,12 @@ No limit was changed. A cause marked as load is inferred from the message and fr
 | `test_reject_connections_over_limit[6]` | `5fe2c676` | 400 open connections against a bound of 399, which assumed that the bystander holds one. Its driver closes the pool if the front evicts its monitor, the probable cause. | The test holds a login itself, and passed 10 times |
 | Both of `test_extended_runs.py` | `5fe2c676` | `tmp_path` is not on a tmpfs, so the power losses were unknown faults | Fixed; see [the promise check](promise-check.md) |
 | `test_each_store_fails_during_move_wave` | `81ec90cf` | [A mistake of the conversion](one-framework.md#mistakes-of-the-script) | Fixed |
+
+## Two failures on `21e2f42f`
+
+- **`test_retry_beside_repair_jobs` took 2.35 s against 2.** The test timed the machine. Each attempt waits for one commit of each of the 20 writers, and a client that misses
+  its slot of 15 ms starts another. At a load of 140 on 32 cores it took up to 5 s, with 7 attempts and 144 commits of the writers, and the control took 1.3 s for its minimum of two attempts. The test and its
+  control now allow 15 attempts and 300 commits of the writers, which follow from the documented growth of the slot's timeout. That equals 2 s at 150 commits per second, and the busy machine did 30 to 116.
+- **`test_moves_onto_paused_follower[long_pause]` passed.** The store was paused for 35 s instead of 62: its log has a SIGHUP, and it runs from that moment. The kernel sends SIGHUP and SIGCONT to a process
+  group that has a stopped member and becomes orphaned, as when the shell exits that has started the suite in the background. That shell is the probable cause, and a separate script showed the mechanism. Without it, the promise
+  failed in 10 of 10 runs at a load of up to 140. The test now reports an early end of the pause as a failed setup.

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -77,6 +78,9 @@ def test_moves_onto_paused_follower(small_cluster: Cluster, pause_s: int) -> Non
         time.sleep(pause_s)
     start_moves(client, names)
     poll_until(lambda: count_moved_databases(client, names) == len(names), 8, 0.5)
+    # The kernel resumes a stopped process whose process group becomes orphaned.
+    process_state = Path(f"/proc/{store.process.pid}/stat").read_text().rsplit(")", 1)[1].split()[0]
+    require_condition(not pause_s or process_state == "T", f"{store.name} is still paused, but {process_state=}")
     store.process.send_signal(signal.SIGCONT)
     free_byte_samples = []
 

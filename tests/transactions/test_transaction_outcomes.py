@@ -17,7 +17,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import pytest
 from pymongo import MongoClient, monitoring
@@ -483,7 +483,16 @@ def test_transaction_beside_failed_schema(small_cluster: Cluster, has_duplicate:
     assert "ok" in statuses, f"{statuses.count('ok')} of 4 attempts committed; the last gave {statuses[-1]}"
 
 
-def assert_contended_retry(cluster: Cluster, writer_count: int, mode: str, document_bytes: int) -> None:
+class ContendedTransaction(NamedTuple):
+    duration_s: float
+    attempt_count: int
+    # The commits of the writers between the snapshots on which the previous transaction and this one have committed.
+    concurrent_commit_count: int
+
+
+def run_contended_retries(
+    cluster: Cluster, writer_count: int, mode: str, document_bytes: int
+) -> list[ContendedTransaction]:
     """Run read-modify-write transactions for 5 s beside `writer_count` clients that `$inc` the same
     document for 20 s."""
     journals, results = cluster.create_named_database().journals, []
@@ -496,21 +505,35 @@ def assert_contended_retry(cluster: Cluster, writer_count: int, mode: str, docum
     require_condition(poll_until(lambda: journals.find_one()["count"] > 0, 10), "the writers commit")
 
     def copy_count(session: ClientSession) -> None:
-        nonlocal attempt_count
+        nonlocal attempt_count, count
         attempt_count += 1
         count = journals.find_one({"_id": 0}, ["count"], session=session)["count"]
         time.sleep(0.002)
         journals.update_one({"_id": 0}, {"$set": {"reported_count": count}}, session=session)
 
-    end_time = time.monotonic() + 5
+    end_time, count = time.monotonic() + 5, journals.find_one({"_id": 0}, ["count"])["count"]
     with cluster.client.start_session() as session:
         while time.monotonic() < end_time:
-            attempt_count, start_time = 0, time.monotonic()
+            attempt_count, start_time, previous_count = 0, time.monotonic(), count
             status = capture_status(session.with_transaction, copy_count)
-            results.append((time.monotonic() - start_time, attempt_count, status))
-    duration_s, attempt_count, status = max(results, key=lambda result: result[0])
-    actual = f"the slowest of {len(results)} gave {status} after {attempt_count} attempts and {duration_s:.2f} s"
-    assert status == "ok" and duration_s < 2, actual
+            results.append(ContendedTransaction(time.monotonic() - start_time, attempt_count, count - previous_count))
+            assert status == "ok", f"{status=} after {results[-1]}"
+    return results
+
+
+def assert_contended_retry(cluster: Cluster, writer_count: int, mode: str, document_bytes: int) -> None:
+    slowest = max(run_contended_retries(cluster, writer_count, mode, document_bytes))
+    assert slowest.duration_s < 2, slowest
+
+
+def assert_retry_of_large_document(cluster: Cluster) -> None:
+    """Each attempt waits for one commit of every writer, which takes up to 1.3 s on a busy machine. So the limit counts
+    commits. After the first attempt, 13 late ones raise the timeout of a slot to its maximum, and the next commits.
+    """
+    writer_count, max_attempt_count = 20, 15
+    results = run_contended_retries(cluster, writer_count, "transaction", 900_000)
+    assert max(result.attempt_count for result in results) <= max_attempt_count, results
+    assert max(result.concurrent_commit_count for result in results) <= max_attempt_count * writer_count, results
 
 
 @pytest.mark.slow
@@ -536,14 +559,14 @@ def test_retry_beside_pipelined_commits(small_cluster: Cluster, document_bytes: 
 @pytest.mark.slow
 def test_retry_beside_repair_jobs(small_cluster: Cluster) -> None:
     """The retry of a read-modify-write commits beside 20 transactions that `$inc` its document of 900 kB."""
-    assert_contended_retry(small_cluster, 20, "transaction", 900_000)
+    assert_retry_of_large_document(small_cluster)
 
 
 @pytest.mark.slow
 @pytest.mark.cluster_settings(arguments=("--set", "limits.enable_repair=false"))
 def test_retry_beside_repair_jobs_control(small_cluster: Cluster) -> None:
     """The same without repair."""
-    assert_contended_retry(small_cluster, 20, "transaction", 900_000)
+    assert_retry_of_large_document(small_cluster)
 
 
 @pytest.mark.slow
