@@ -3,8 +3,10 @@
 import time
 
 import pytest
+from pymongo.client_session import ClientSession
+from pymongo.database import Database
 
-from harness import Cluster, assert_promise
+from harness import Cluster, Document, assert_promise
 from markers import with_trigger
 from outcomes import capture_status
 
@@ -14,7 +16,6 @@ STATISTICS_DELAY_S = 3
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("The start of the statistics aborts a transaction that has run getMore")
 @with_trigger
 def test_commit_after_get_more_beside_first_statistics(small_cluster: Cluster, is_triggered: bool) -> None:
     """No other client writes, so the transaction commits. The control reads in one batch."""
@@ -28,3 +29,32 @@ def test_commit_after_get_more_beside_first_statistics(small_cluster: Cluster, i
         time.sleep(STATISTICS_DELAY_S)
         status = capture_status(session.commit_transaction)
     assert_promise(status == "ok", f"{status=}")
+
+
+def write_documents(database: Database[Document], session: ClientSession | None) -> None:
+    entries = database.entries
+    list(entries.find({"_id": {"$lt": 10}}, batch_size=2, session=session))
+    entries.insert_many([{"_id": -index, "tags": [index, "new"]} for index in range(1, 6)], session=session)
+    entries.delete_many({"_id": {"$in": [-1, 20, DOCUMENT_COUNT - 1]}}, session=session)
+    entries.update_one({"_id": 30}, {"$set": {"tags": ["a" * 50], "body": "x" * 300}}, session=session)
+    entries.update_one({"_id": 40}, {"$unset": {"tags": 1}}, session=session)
+
+
+@pytest.mark.slow
+def test_statistics_include_a_transaction_from_before_their_start(small_cluster: Cluster) -> None:
+    """The stored totals of documents and index entries equal those of a scan after the same writes."""
+    database, reference = map(small_cluster.create_named_database, ["user_a", "user_b"])
+    for target in (database, reference):
+        target.entries.create_index("tags")
+        target.entries.insert_many([{"_id": index, "tags": [index, "old"]} for index in range(DOCUMENT_COUNT)])
+    write_documents(reference, None)
+    with database.client.start_session() as session:
+        session.start_transaction()
+        write_documents(database, session)
+        database.command("dbStats")
+        time.sleep(STATISTICS_DELAY_S)
+        session.commit_transaction()
+    actual, expected = (target.command("collStats", "entries") for target in (database, reference))
+    assert expected["count"] == DOCUMENT_COUNT + 2
+    for field in ("count", "size", "indexSizes"):
+        assert actual[field] == expected[field], field

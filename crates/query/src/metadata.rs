@@ -18,8 +18,8 @@ pub(crate) use collection::{
 pub(crate) use equivalence::is_superseded;
 use hearthdb_document::{Document, Environment, Result};
 pub(crate) use index::{Index, check_index_options, normalize_index_specification};
-pub use progress::is_unaffected_by_progress;
 pub(crate) use progress::{END_POSITION, IndexBuild, Position, Progress, StatisticsState};
+pub use progress::{ProgressEffect, classify_progress};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 

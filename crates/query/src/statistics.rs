@@ -47,7 +47,37 @@ pub fn compute_size_change(row: &[u8]) -> i64 {
     Statistics::decode(row).map_or(0, |changes| changes.sum_bytes())
 }
 
+/// The rows that the statistics have counted since a transaction's snapshot. Its statements recorded no change to them.
+pub struct CountedRows {
+    pub keys: Range<Bytes>,
+    pub(crate) collection_ids: Vec<u16>,
+}
+
+impl CountedRows {
+    /// Returns the key and the value of the row of changes for `writes`, unless they change no total. Each write has a key in
+    /// `keys`, its value in the newest state, and its new value.
+    pub fn encode_changes<'a>(
+        &self,
+        writes: impl Iterator<Item = (&'a Bytes, Option<&'a Bytes>, Option<&'a Bytes>)>,
+        seed: u64,
+    ) -> Option<(Bytes, Bytes)> {
+        let mut changes = Statistics::default();
+        for (key, previous_value, value) in writes {
+            let is_index = !self.collection_ids.contains(&decode_prefix(key));
+            for (version, sign) in [(previous_value, -1), (value, 1)] {
+                version.inspect(|value| changes.add_stored_row(key, value, is_index, sign));
+            }
+        }
+        (!changes.0.is_empty()).then(|| changes.encode_row(seed))
+    }
+}
+
 impl Statistics {
+    fn encode_row(&self, seed: u64) -> (Bytes, Bytes) {
+        let value = postcard::to_stdvec(self).expect("a map of integers has an encoding");
+        ([METADATA_KEY, &seed.to_be_bytes()].concat().into(), value.into())
+    }
+
     fn decode(row: &[u8]) -> Result<Self> {
         let statistics: Self = postcard::from_bytes(row)
             .map_err(|error| build_error!(InternalError, "cannot decode the statistics: {error}"))?;
@@ -75,6 +105,11 @@ impl Statistics {
         if *totals == RowTotals::default() {
             self.0.remove(&id);
         }
+    }
+
+    /// The header of an index entry is not counted, because a deletion does not know whether its entry has one.
+    fn add_stored_row(&mut self, key: &[u8], value: &[u8], is_index: bool, sign: i64) {
+        self.add_row(key, if is_index { get_document_key(value) } else { value }, sign);
     }
 
     fn add_row(&mut self, key: &[u8], value: &[u8], sign: i64) {
@@ -131,9 +166,8 @@ impl Statement<'_> {
         if seed.is_multiple_of(COMPACTION_INTERVAL) {
             self.maintenance.set(Some(Maintenance::CompactStatistics));
         }
-        let encoded = postcard::to_stdvec(&*changes)
-            .map_err(|error| build_error!(InternalError, "cannot encode the statistics: {error}"))?;
-        self.keyspace.put([METADATA_KEY, &seed.to_be_bytes()].concat().into(), encoded.into())
+        let (key, value) = changes.encode_row(seed);
+        self.keyspace.put(key, value)
     }
 
     /// Sets the totals of a dropped `id` to zero.
@@ -187,8 +221,7 @@ impl Statement<'_> {
         let mut positions = ids.into_iter().map(|id| {
             let is_index = self.borrow_metadata().get_records().iter().all(|record| record.id != id);
             self.keyspace.visit_rows_from(id, start, &budget, |key, value| {
-                // Headers are not counted, because a deletion does not know whether its entry has one.
-                statistics.add_row(key, if is_index { get_document_key(&value) } else { &value }, 1);
+                statistics.add_stored_row(key, &value, is_index, 1);
                 Ok(())
             })
         });

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CollectionRecord, Definitions, IndexRecord};
 use crate::keyspace::{ID_RANGE, KeyRange, encode_prefix};
+use crate::statistics::CountedRows;
 
 /// The first key that has not been processed yet.
 pub(crate) type Position = Bytes;
@@ -38,17 +39,26 @@ pub(crate) struct StatisticsState {
     pub started_at_ms: i64,
 }
 
-/// Returns whether the encoded definitions differ only by progress that has passed no row of a transaction, or by new
-/// indexes of collections that it does not write, so that its statements are still valid under `current`.
+/// What a change of the definitions means for a transaction that has read the previous ones.
+pub enum ProgressEffect {
+    /// Its statements are still valid.
+    None,
+    /// They are valid, but the statistics have since counted rows that it writes, so it must add its changes to those.
+    CountedWrites(CountedRows),
+    Conflict,
+}
+
+/// A transaction stays valid if the encoded definitions differ only by the growth of the statistics, by other progress that
+/// has passed none of its rows, or by new indexes of collections that it does not write.
 /// `has_write` tells whether it writes a key in `start..end`.
-pub fn is_unaffected_by_progress(
+pub fn classify_progress(
     previous: &[u8],
     current: &[u8],
     may_report_indexes: bool,
     has_write: impl Fn(&[u8], &[u8]) -> bool,
-) -> bool {
+) -> ProgressEffect {
     let (Ok(previous), Ok(current)) = (Definitions::decode(previous), Definitions::decode(current)) else {
-        return false;
+        return ProgressEffect::Conflict;
     };
     let has_write_between = |positions: [&[u8]; 2], start: &[u8], end: &[u8]| {
         has_write(positions[0].min(positions[1]).max(start), positions[0].max(positions[1]).min(end))
@@ -74,9 +84,23 @@ pub fn is_unaffected_by_progress(
                 && has_only_new_indexes()
                 && !has_write(&documents.start, documents.end.as_deref().unwrap_or(END_POSITION)))
     };
-    previous.history_state == current.history_state
+    let is_valid = previous.history_state == current.history_state
         && previous.collections.len() == current.collections.len()
         && previous.collections.iter().zip(&current.collections).all(is_equivalent)
-        && !states.iter().flat_map(|state| &state.index_builds).any(affects_writes)
-        && !has_write_between(counted_positions, &encode_prefix(ID_RANGE.start), END_POSITION)
+        && !states.iter().flat_map(|state| &state.index_builds).any(affects_writes);
+    let first_key = encode_prefix(ID_RANGE.start);
+    if is_valid && !has_write_between(counted_positions, &first_key, END_POSITION) {
+        return ProgressEffect::None;
+    }
+    let start_times_ms = states.map(|state| state.statistics.as_ref().map(|state| state.started_at_ms));
+    let has_grown = counted_positions[0] < counted_positions[1]
+        && (start_times_ms[0].is_none() || start_times_ms[0] == start_times_ms[1]);
+    if !is_valid || !has_grown {
+        return ProgressEffect::Conflict;
+    }
+    ProgressEffect::CountedWrites(CountedRows {
+        keys: Bytes::copy_from_slice(counted_positions[0].max(&first_key))
+            ..Bytes::copy_from_slice(counted_positions[1]),
+        collection_ids: current.collections.iter().map(|record| record.id).collect(),
+    })
 }

@@ -11,7 +11,7 @@
 //! - A statement waits only if it, or an earlier one, is a write command. One that changes nothing counts, because an
 //!   object mapper takes it as saved.
 
-use super::repair::{MAX_INLINE_REPAIR_BYTES, has_only_unrelated_progress};
+use super::repair::{MAX_INLINE_REPAIR_BYTES, find_progress_effect};
 use super::{HandlerResult, ServingCopy, Transaction};
 use crate::execution::{Access, ExecutedStatement, Interruption, Program, ProgramKind, ReadWriteSet};
 use crate::priority::{AccessSet, StatementKind};
@@ -23,7 +23,7 @@ use crate::state::view::View;
 use crate::state::write_set::{WriteSet, to_bounds};
 use crate::task::{Blocked, Progress};
 use hearthdb_protocol::data::SessionKey;
-use hearthdb_query::{METADATA_KEY, StatementOutput, is_data_key};
+use hearthdb_query::{METADATA_KEY, ProgressEffect, StatementOutput, is_data_key};
 use hearthdb_storage::ReadMode;
 use std::rc::Rc;
 
@@ -151,7 +151,14 @@ impl ServingCopy {
                 Some(Ok(Some(replay))) => repaired = Some(replay),
                 // Before a write is acknowledged, every client can run the transaction again.
                 Some(Err(_)) if open.has_written => return Ok(None),
-                None if conflict.key == METADATA_KEY && has_only_unrelated_progress(open, &view)? => return Ok(None),
+                None if conflict.key == METADATA_KEY
+                    && !matches!(
+                        find_progress_effect(open, &view, &shard.resources.limits)?,
+                        ProgressEffect::Conflict
+                    ) =>
+                {
+                    return Ok(None);
+                }
                 _ => return Ok(Some(self.abort_at_statement(shard, session, conflict))),
             }
             self.count_repair(shard);

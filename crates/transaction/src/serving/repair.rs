@@ -14,12 +14,13 @@ use crate::scheduler::MAX_INLINE_DURATION;
 use crate::shard::Shard;
 use crate::state::versions::Conflict;
 use crate::state::view::View;
-use crate::state::write_set::WriteSet;
+use crate::state::write_set::{WriteSet, to_bounds};
 use crate::task::{Blocked, Progress, Reservation, TaskId, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::data::{DataResponse, SessionKey};
-use hearthdb_query::{METADATA_KEY, is_unaffected_by_progress};
+use hearthdb_protocol::limits::Limits;
+use hearthdb_query::{CountedRows, METADATA_KEY, ProgressEffect, classify_progress};
 
 /// Larger writes take too long to copy on the worker's thread.
 pub(super) const MAX_INLINE_REPAIR_BYTES: usize = 256 << 10;
@@ -30,19 +31,45 @@ pub(super) enum Repair {
     Failed(Conflict),
 }
 
-/// Returns whether the definitions in `view` differ from the transaction's by background steps that do not affect it.
-pub(super) fn has_only_unrelated_progress(open: &Transaction, view: &View) -> Result<bool, Blocked> {
+/// Compares the definitions in `view` with the transaction's. Only a difference by background steps is no `Conflict`.
+pub(super) fn find_progress_effect(
+    open: &Transaction,
+    view: &View,
+    limits: &Limits,
+) -> Result<ProgressEffect, Blocked> {
     let read_definitions = |view| read_or_prefetch(view, |view: &View, mode| view.get(METADATA_KEY, mode));
     let (Some(previous), Some(current)) = (read_definitions(&open.view)?, read_definitions(view)?) else {
-        return Ok(false);
+        return Ok(ProgressEffect::Conflict);
     };
     let writes = &open.read_write_set.writes;
-    Ok(previous.len().max(current.len()) <= MAX_INLINE_REPAIR_BYTES
-        && previous != current
-        && writes.get(METADATA_KEY).is_none()
-        && is_unaffected_by_progress(&previous, &current, open.may_report_indexes, |start, end| {
-            writes.overlaps_range(start, end)
-        }))
+    if previous.len().max(current.len()) > MAX_INLINE_REPAIR_BYTES
+        || previous == current
+        || writes.get(METADATA_KEY).is_some()
+    {
+        return Ok(ProgressEffect::Conflict);
+    }
+    let is_small = !writes.is_large(limits)
+        && writes.get_memory_bytes() + writes.get_replaced_total_bytes() <= MAX_INLINE_REPAIR_BYTES;
+    let has_write = |start: &[u8], end: &[u8]| writes.overlaps_range(start, end);
+    Ok(match classify_progress(&previous, &current, open.may_report_indexes, has_write) {
+        ProgressEffect::CountedWrites(_) if !is_small => ProgressEffect::Conflict,
+        effect => effect,
+    })
+}
+
+/// Returns `writes` with the row that records their changes to `rows`. `view` must be the newest state.
+fn add_statistics_changes(writes: &WriteSet, rows: &CountedRows, view: &View, seed: u64) -> Result<WriteSet, Blocked> {
+    let counted_writes = writes.iter_range(to_bounds(&rows.keys.start, &rows.keys.end));
+    let keys = Vec::from_iter(counted_writes.clone().map(|(key, _)| key.clone()));
+    let previous_values: Vec<_> =
+        read_or_prefetch(view, move |view: &View, mode| keys.iter().map(|key| view.get(key, mode)).collect())?;
+    let changes =
+        counted_writes.zip(&previous_values).map(|((key, value), previous)| (key, previous.as_ref(), value.as_ref()));
+    let mut writes = writes.clone();
+    if let Some((key, value)) = rows.encode_changes(changes, seed) {
+        writes.insert(key, Some(value));
+    }
+    Ok(writes)
 }
 
 /// The start of the feed's recording acts like a change of the definitions, which every first statement reads.
@@ -67,14 +94,20 @@ impl ServingCopy {
         // A commit that misses its time limit delays its database's other commits, so it gets the longest one.
         shard.time_limit = MAX_INLINE_DURATION;
         let open = self.transactions.get_mut(&session).expect("the transaction is open");
-        let skips_definitions = open.statement_log.is_none() && has_only_unrelated_progress(open, view)?;
+        let progress_effect = match open.statement_log {
+            None => find_progress_effect(open, view, &shard.resources.limits)?,
+            Some(_) => ProgressEffect::Conflict,
+        };
+        let skips_definitions = !matches!(progress_effect, ProgressEffect::Conflict);
         open.read_write_set.reads.revalidated_key = skips_definitions.then_some(METADATA_KEY);
         let open = &self.transactions[&session];
         let (reads, task) = ((&open.read_write_set.reads, &open.pin), (progress.id, &mut progress.validation));
         let conflict = self.write_priority.validate_reads(shard, &mut self.versions, reads, task)?;
         let feed_conflict = self.must_capture_again(shard, &open.read_write_set.writes).then(build_feed_conflict);
         let Some(conflict) = feed_conflict.or(conflict) else {
-            return Ok(Repair::NotNeeded);
+            let ProgressEffect::CountedWrites(rows) = progress_effect else { return Ok(Repair::NotNeeded) };
+            let seed = shard.context.generate_random();
+            return add_statistics_changes(&open.read_write_set.writes, &rows, view, seed).map(Repair::Succeeded);
         };
         let Some(statement_log) = &open.statement_log else { return Ok(Repair::Failed(conflict)) };
         let first_statement_index = match open.read_write_set.reads.is_merged() {
