@@ -6,19 +6,24 @@ use crate::config::{
 };
 use crate::exit_code::UsageError;
 use crate::log_writer::LogWriter;
-use crate::workers::{create_front_factory, create_store_factory};
+use crate::workers::{create_front_factory, create_store_factory, find_missed_worker_count};
 use anyhow::{Context, ensure};
+use hearthdb_base::NodeId;
 use hearthdb_front::FrontOptions;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, Topology};
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::tls::TlsContext;
-use hearthdb_runtime::{Node, NodeOptions, VersionFile, WorkerFactory, listen_for_shutdown_signal};
+use hearthdb_runtime::{AddressSource, Node, NodeOptions, VersionFile, WorkerFactory, listen_for_shutdown_signal};
 use rustix::fs::{FileType, fstat};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use std::backtrace::Backtrace;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::num::NonZeroU8;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 const DEFAULT_CLIENT_PORT: u16 = 27017;
@@ -76,6 +81,9 @@ pub struct NodeArgs {
     /// Makes the kernel kill this process when its parent, which must have this id, exits
     #[arg(long, hide = true)]
     launcher_pid: Option<u32>,
+    /// The threads that the region's shards need, with which a store has restarted itself
+    #[arg(long, hide = true, overrides_with = "required_threads")]
+    required_threads: Option<NonZeroU8>,
 }
 
 impl NodeArgs {
@@ -109,6 +117,7 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
                        a lost region again, run `hearthdb init --region NAME`";
         return Err(UsageError(message.to_owned()).into());
     }
+    let required_thread_count = args.required_threads;
     let source = args.into_source();
     let mut config = source.load_config()?;
     install_logging(&config)?;
@@ -119,8 +128,9 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
     if role == NodeRole::Front {
         complete_replica_set(&mut config.front, listen_address).map_err(|error| source.locate_error(error))?;
     }
-    let (options, factory) = prepare_node(&config, source.file.as_deref(), membership, listen_address)
-        .map_err(|error| source.locate_error(error))?;
+    let (options, factory) =
+        prepare_node(&config, source.file.as_deref(), membership, listen_address, required_thread_count)
+            .map_err(|error| source.locate_error(error))?;
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         node = options.descriptor.name,
@@ -132,10 +142,46 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
     let data_path = config.data_dir.as_deref().filter(|_| role != NodeRole::Front);
     let version_file = data_path.map(VersionFile::open).transpose();
     let version_file = version_file.map_err(|error| source.locate_error(KeyError::new("data_dir", error)))?;
-    crate::run_async(async {
+    let address_source = (role == NodeRole::Front).then(|| create_address_source(source, config.cluster_id.clone()));
+    let mut is_stopping = false;
+    let result = crate::run_async(async {
         let node = Node::bind_ports(options)?.with_version_file(version_file).reload_on_hangup()?;
-        node.run_workers(factory, listen_for_shutdown_signal()?).await
+        let node = node.with_address_source(address_source);
+        let shutdown_signal = listen_for_shutdown_signal()?;
+        let shutdown_request = async {
+            shutdown_signal.await;
+            is_stopping = true;
+        };
+        node.run_workers(factory, shutdown_request).await
+    });
+    if let Err(error) = &result
+        && let Some(thread_count) = find_missed_worker_count(&config, error).filter(|_| !is_stopping)
+    {
+        let Err(error) = restart_with_threads(thread_count);
+        tracing::error!(%error, thread_count, "cannot restart with the threads that the region's shards need");
+    }
+    result
+}
+
+/// A front accepts no connection from other nodes, so only its configuration can tell it that all of them have moved.
+fn create_address_source(source: ConfigSource, cluster_id: Option<String>) -> AddressSource {
+    Arc::new(move || {
+        let config = source.load_config()?;
+        ensure!(config.cluster_id == cluster_id, "`cluster_id` has changed to {:?}", config.cluster_id);
+        let membership = config.build_membership(NodeRole::Front).map_err(|error| source.locate_error(error))?;
+        Ok(list_configured_addresses(&config, &membership.topology))
     })
+}
+
+fn list_configured_addresses(config: &NodeConfig, topology: &Topology) -> BTreeMap<NodeId, String> {
+    let listed_nodes = topology.iterate_nodes().filter(|listed| !config.peer_addresses.contains_key(&listed.name));
+    listed_nodes.map(|listed| (listed.get_id(), listed.peer_address.clone())).collect()
+}
+
+/// Executes the program again in this process, because a running node cannot add workers.
+fn restart_with_threads(thread_count: NonZeroU8) -> std::io::Result<Infallible> {
+    let mut command = std::process::Command::new(std::env::current_exe()?);
+    Err(command.args(std::env::args_os().skip(1)).arg(format!("--required-threads={thread_count}")).exec())
 }
 
 /// Fits the keys that `table` does not set to the machine and the control group, and logs the result.
@@ -208,13 +254,14 @@ fn prepare_node(
     config_path: Option<&Path>,
     membership: Membership,
     listen_address: SocketAddr,
+    required_thread_count: Option<NonZeroU8>,
 ) -> Result<(NodeOptions, WorkerFactory), KeyError> {
     if let Some(cpus) = &config.cpus {
         cpus.set_affinity().map_err(|error| KeyError::new("cpus", error))?;
     }
     let mut options = build_node_options(config, &membership.node, &membership.topology, listen_address)?;
     if membership.node.role == NodeRole::Store {
-        options.worker_count = crate::workers::raise_worker_count(config, options.worker_count);
+        options.worker_count = crate::workers::raise_worker_count(config, options.worker_count, required_thread_count);
     }
     let factory = match membership.node.role {
         NodeRole::Front => create_front_factory(config, config_path, membership),
@@ -247,7 +294,6 @@ pub fn build_node_options(
         }
     }
     let thread_count = config.threads.unwrap_or_else(get_cpu_count);
-    let listed_nodes = topology.iterate_nodes().filter(|listed| !config.peer_addresses.contains_key(&listed.name));
     Ok(NodeOptions {
         descriptor: node.clone(),
         worker_count: if node.role == NodeRole::Catalog { NonZeroU8::MIN } else { thread_count },
@@ -255,7 +301,7 @@ pub fn build_node_options(
         max_client_connections: config.front.max_connections,
         metrics_address,
         peer_address_overrides: config.peer_addresses.clone(),
-        fallback_peer_addresses: listed_nodes.map(|listed| (listed.get_id(), listed.peer_address.clone())).collect(),
+        fallback_peer_addresses: list_configured_addresses(config, topology),
         cluster_id: config.cluster_id.clone(),
         cluster_secret: load_cluster_secret(config)?,
         tls: config.tls.as_ref().map(TlsContext::load).transpose().map_err(|error| KeyError::new("tls", error))?,

@@ -6,6 +6,7 @@ use crate::config::{KeyError, Membership, NodeConfig, require_value};
 use anyhow::anyhow;
 use hearthdb_catalog::CatalogSettings;
 use hearthdb_front::{FrontSettings, FrontWorker, SharedState, derive_verifier};
+use hearthdb_protocol::placement::parse_worker_count_rejection;
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::{DataDirectory, WorkerFactory};
@@ -39,12 +40,17 @@ pub fn create_front_factory(
 }
 
 /// Returns the threads that a store runs. Its region may have added shards for more than `configured_count`, and a shard
-/// cannot change its thread.
-pub fn raise_worker_count(config: &NodeConfig, configured_count: NonZeroU8) -> NonZeroU8 {
+/// cannot change its thread. `known_count` is the number that placement has required of this process before its restart.
+pub fn raise_worker_count(
+    config: &NodeConfig,
+    configured_count: NonZeroU8,
+    known_count: Option<NonZeroU8>,
+) -> NonZeroU8 {
     // `create_store_factory` reports a directory that cannot be opened.
     let directory =
         config.data_dir.as_deref().filter(|path| path.exists()).and_then(|path| DataDirectory::open(path).ok());
-    match directory.and_then(|directory| hearthdb_store::read_required_worker_count(Arc::new(directory))) {
+    let cached_count = directory.and_then(|directory| hearthdb_store::read_required_worker_count(Arc::new(directory)));
+    match cached_count.max(known_count) {
         Some(required_count) if required_count > configured_count => {
             tracing::warn!(
                 configured_count,
@@ -55,6 +61,14 @@ pub fn raise_worker_count(config: &NodeConfig, configured_count: NonZeroU8) -> N
         }
         _ => configured_count,
     }
+}
+
+/// Returns the thread count that placement requires, if `error` is its rejection and the store has run that many before.
+/// Such a store has stopped before its cached map had the region's new shards.
+pub fn find_missed_worker_count(config: &NodeConfig, error: &anyhow::Error) -> Option<NonZeroU8> {
+    let required_count = parse_worker_count_rejection(&format!("{error:#}"))?;
+    let directory_name = hearthdb_store::format_worker_directory_name(required_count.get() - 1);
+    config.data_dir.as_ref()?.join(directory_name).exists().then_some(required_count)
 }
 
 /// Serves stores and catalog nodes, which run the same worker.

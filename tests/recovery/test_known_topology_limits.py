@@ -1,4 +1,4 @@
-"""Expected failures of changes to a cluster's addresses, threads, store names and catalog disks."""
+"""Checks changes to a cluster's addresses, threads, store names and catalog disks."""
 
 import shutil
 import signal
@@ -29,7 +29,6 @@ MAP_WRITE_S = 5
 ERASURE_DEADLINE_S = 4
 
 
-@pytest.mark.known_issue("All stores and catalog nodes change their addresses at once")
 def test_running_front_after_all_addresses_change(small_cluster: Cluster, is_triggered: bool) -> None:
     """A running front serves after all other nodes have restarted at the new addresses in its configuration file.
 
@@ -48,35 +47,41 @@ def test_running_front_after_all_addresses_change(small_cluster: Cluster, is_tri
     assert_promise(is_serving, f"a read gives {capture_status(client.user_a.entries.find_one)}")
 
 
-@pytest.mark.known_issue("A store stops within a second of its region's growth to more threads", is_deterministic=False)
 def test_former_thread_count_right_after_growth(small_cluster: Cluster, is_triggered: bool) -> None:
     """A store that restarts with fewer threads than its region uses runs as many as its shards need.
 
-    Control: it stops `MAP_WRITE_S` after the growth.
+    It stops before it has stored the map with the new shards. Control: it stops `MAP_WRITE_S` after the growth.
     """
     deployment = create_deployment(small_cluster)
     admin, stores = deployment.create_client().admin, deployment.list_nodes("store")
+
+    map_path = deployment.directory / stores[-1] / "worker-0" / "cluster-view"
 
     def count_shards() -> int:
         status = capture_outcome(admin.command, "describeRegion", REGIONS[0])
         return len(status["shards"]) if isinstance(status, dict) else 0
 
-    def restart_store(name: str, thread_count: int) -> None:
+    def restart_store(name: str, thread_count: int, cached_map: bytes | None = None) -> None:
         deployment.stop_nodes([name])
+        if cached_map:
+            map_path.write_bytes(cached_map)
         arguments = deployment.arguments[name]
         arguments[arguments.index("--threads") + 1] = thread_count
         deployment.start_node(name)
 
     shard_count = wait_until(count_shards, "the region lists its shards")
+    wait_until(map_path.exists, "the store has cached its map")
+    previous_map = map_path.read_bytes()
     for name in stores:
         require_condition(deployment.wait_until_healthy(), f"the region is healthy before the restart of {name}")
         restart_store(name, 2)
     wait_until(lambda: count_shards() > shard_count, "the new threads have shards", interval_s=0.001)
     time.sleep(0 if is_triggered else MAP_WRITE_S)
-    restart_store(stores[-1], 1)
+    restart_store(stores[-1], 1, previous_map if is_triggered else None)
     process = deployment.processes[stores[-1]]
     poll_until(process.poll, 10)
     assert_promise(process.poll() is None, f"exit_code={process.poll()}: {deployment.read_log(stores[-1])[-1][:300]}")
+    assert deployment.wait_until_ready(stores[-1], 60) and deployment.wait_until_healthy()
 
 
 @pytest.mark.known_issue(

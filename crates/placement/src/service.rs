@@ -16,7 +16,9 @@ use crate::state::{KEYSPACE, Record, RegionConfig, RegionState, read_records};
 use crate::status::describe_region;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, NodeId, RegionId};
 use hearthdb_protocol::message::{CallId, Request, Response};
-use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, Reservation, WorkerReport};
+use hearthdb_protocol::placement::{
+    PlacementRequest, PlacementResponse, Reservation, WorkerReport, format_worker_count_rejection,
+};
 use hearthdb_protocol::region_map::{MAP_VERSION_TERM_SHIFT, RegionMap, ShardRecord, StoreRecord, Versioned};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
 use hearthdb_protocol::topology::{NodeDescriptor, RegionDescriptor};
@@ -239,10 +241,7 @@ impl PlacementService {
             ));
         }
         if let Some(config) = self.state.config.filter(|config| report.worker_count < config.worker_count) {
-            return Err(format!(
-                "store {} runs {} threads, but the shards of region {} are spread over {}: start it with at least that many",
-                report.node.name, report.worker_count, report.node.region, config.worker_count
-            ));
+            return Err(format_worker_count_rejection(&report, config.worker_count));
         }
         self.resolve_name_conflict(context, &report.node)?;
         self.reported_bootstrap_id = self.reported_bootstrap_id.or(report.bootstrap_id);

@@ -5,6 +5,7 @@ use crate::replication::LogPosition;
 use crate::topology::NodeDescriptor;
 use hearthdb_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PlacementRequest {
@@ -195,4 +196,20 @@ pub struct ReplicaStatus {
     pub state: ReplicaState,
     pub lag_entries: u64,
     pub is_suspended: bool,
+}
+
+const WORKER_COUNT_SUFFIX: &str = ": start it with at least that many";
+
+/// Returns the reason with which placement rejects a `report` that has fewer than `required_count` workers.
+pub fn format_worker_count_rejection(report: &WorkerReport, required_count: u8) -> String {
+    let WorkerReport { node: NodeDescriptor { name, region, .. }, worker_count, .. } = report;
+    format!(
+        "store {name} runs {worker_count} threads, but the shards of region {region} are spread over \
+         {required_count}{WORKER_COUNT_SUFFIX}"
+    )
+}
+
+/// Returns the `required_count` of a `message` that ends with the result of `format_worker_count_rejection`.
+pub fn parse_worker_count_rejection(message: &str) -> Option<NonZeroU8> {
+    message.strip_suffix(WORKER_COUNT_SUFFIX)?.rsplit_once(' ')?.1.parse().ok()
 }

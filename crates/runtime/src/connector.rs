@@ -4,6 +4,7 @@
 //! A node that accepts no connections still exchanges messages with the nodes to which it connects, but no front can reach
 //! it. So a node that accepts a new process connects back to its address once, and that process waits for such a connection.
 
+use crate::address_watch::ChangedAddresses;
 use crate::clock;
 use crate::handshake::{Authenticator, Hello, Transport};
 use crate::inbox::{Command, Inbox};
@@ -64,6 +65,7 @@ pub struct Connector {
     pub address_overrides: BTreeMap<String, String>,
     /// The configured addresses, for nodes that have announced none.
     pub fallback_addresses: BTreeMap<NodeId, String>,
+    pub changed_addresses: ChangedAddresses,
     pub announced_addresses: Mutex<BTreeMap<NodeId, String>>,
     pub inboxes: Arc<[Arc<Inbox>]>,
     pub control_runtime: tokio::runtime::Handle,
@@ -89,8 +91,10 @@ impl Connector {
             let node = link.address.node;
             let fallback =
                 connector.get_announced_address(node).or_else(|| connector.fallback_addresses.get(&node).cloned());
-            for other_address in addresses[1..].iter().chain(&fallback.filter(|fallback| !addresses.contains(fallback)))
-            {
+            let changed_address = connector.changed_addresses.get_address(node);
+            let changed_address = changed_address.iter().filter(|changed| Some(*changed) != fallback.as_ref());
+            let further_addresses = fallback.iter().chain(changed_address).filter(|other| !addresses.contains(other));
+            for other_address in addresses[1..].iter().chain(further_addresses) {
                 if result.is_err() {
                     result = connector.try_address(Some(source_worker), link, other_address).await.or(result);
                 }
@@ -102,6 +106,7 @@ impl Connector {
                     Command::AddPeer { stream, remote: Box::new(remote), is_outbound: true, handshake_start_time }
                 }
                 Err(error) => {
+                    connector.changed_addresses.record_connection_failure();
                     metrics::counter!("hearthdb_peer_connect_failures_total").increment(1);
                     if failure_count >= MIN_LOGGED_FAILURE_COUNT && failure_count.is_power_of_two() {
                         tracing::warn!(

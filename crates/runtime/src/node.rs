@@ -1,5 +1,6 @@
 //! Starts the threads and listeners of one node, and shuts them down.
 
+use crate::address_watch::{AddressSource, watch_addresses};
 use crate::certificate_watch::watch_certificates;
 use crate::clients::Clients;
 use crate::connector::Connector;
@@ -75,6 +76,7 @@ pub struct Node {
     metrics_listener: TcpListener,
     version_file: Option<VersionFile>,
     hangup: Option<Signal>,
+    address_source: Option<AddressSource>,
 }
 
 impl Node {
@@ -85,12 +87,18 @@ impl Node {
             options,
             version_file: None,
             hangup: None,
+            address_source: None,
         })
     }
 
     /// A node with a data directory needs that directory's file.
     pub fn with_version_file(self, version_file: Option<VersionFile>) -> Self {
         Self { version_file, ..self }
+    }
+
+    /// While connections fail, the node also tries the addresses that `address_source` returns.
+    pub fn with_address_source(self, address_source: Option<AddressSource>) -> Self {
+        Self { address_source, ..self }
     }
 
     /// Makes SIGHUP reload the certificates instead of ending the process.
@@ -108,7 +116,7 @@ impl Node {
 
     /// Runs the workers until all have stopped or one has failed. `shutdown_request` starts a graceful shutdown.
     pub async fn run_workers(self, factory: WorkerFactory, shutdown_request: impl Future) -> anyhow::Result<()> {
-        let Self { mut options, listener, metrics_listener, version_file, hangup } = self;
+        let Self { mut options, listener, metrics_listener, version_file, hangup, address_source } = self;
         let descriptor_limit = reserve_descriptors(&listener)?;
         let max_connection_count = (options.max_client_connections as u64)
             .min(descriptor_limit - descriptor_limit / RESERVED_DESCRIPTOR_DIVISOR)
@@ -123,6 +131,9 @@ impl Node {
         tasks.spawn(run_metrics_maintenance());
         if let Some(hangup) = hangup {
             tasks.spawn(watch_certificates(state.clone(), hangup));
+        }
+        if let Some(source) = address_source {
+            tasks.spawn(watch_addresses(connector.clone(), source));
         }
         let metrics_tls = options.tls.clone().filter(|_| !options.metrics_address.ip().is_loopback());
         tasks.spawn(serve_http(metrics_listener, metrics_tls, state.clone(), inboxes.clone()));
@@ -198,6 +209,7 @@ fn create_connector(options: &NodeOptions, state: Arc<NodeState>) -> io::Result<
         state,
         address_overrides: options.peer_address_overrides.clone(),
         fallback_addresses: options.fallback_peer_addresses.clone(),
+        changed_addresses: Default::default(),
         reachability: Default::default(),
         announced_addresses: Default::default(),
         control_runtime: tokio::runtime::Handle::current(),

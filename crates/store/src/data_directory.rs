@@ -77,7 +77,7 @@ impl WorkerDirectory {
 
     /// Unlike `open`, creates nothing.
     pub fn locate(file_system: Arc<dyn FileSystem>, worker: u8) -> Self {
-        Self { file_system, path: format!("worker-{worker}") }
+        Self { file_system, path: format_worker_directory_name(worker) }
     }
 
     pub fn join_path(&self, name: &str) -> String {
@@ -183,6 +183,11 @@ impl WorkerDirectory {
 pub fn read_required_worker_count(file_system: Arc<dyn FileSystem>) -> Option<NonZeroU8> {
     let (_, map) = WorkerDirectory::locate(file_system, 0).read_view().ok()?;
     map.shards.keys().map(|shard| NonZeroU8::MIN.saturating_add(shard.worker)).max()
+}
+
+/// Returns the name of the subdirectory that `worker` creates in the data directory at its first start.
+pub fn format_worker_directory_name(worker: u8) -> String {
+    format!("worker-{worker}")
 }
 
 fn decode_value<T: DeserializeOwned>(contents: &[u8], max_version: u32) -> io::Result<(u32, T)> {
