@@ -39,3 +39,5 @@ No limit was changed. A cause marked as load is inferred from the message and fr
 - **`test_moves_onto_paused_follower[long_pause]` passed.** The store was paused for 35 s instead of 62: its log has a SIGHUP, and it runs from that moment. The kernel sends SIGHUP and SIGCONT to a process
   group that has a stopped member and becomes orphaned, as when the shell exits that has started the suite in the background. That shell is the probable cause, and a separate script showed the mechanism. Without it, the promise
   failed in 10 of 10 runs at a load of up to 140. The test now reports an early end of the pause as a failed setup.
+
+`test_unknown_homes.py` had not failed, but had only the 3 s between the detection of two silent regions and the expiry of the front's revocation proof. It now has five regions, so the proof stays valid.
