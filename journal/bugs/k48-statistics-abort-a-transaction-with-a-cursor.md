@@ -7,5 +7,6 @@
 - **Fix:** The commit compares its writes in the newly counted range with the newest state, and adds one row with the difference. Rejected: postponing the start
   while such a transaction is open, which would not cover one that opens its cursor later, or the start near the size limit.
 - **Tests:** `tests/transactions/test_statistics_conflicts.py`, whose second test compares the totals with a scan.
+  Two tests in `background_steps.rs` replace one that expected the conflict.
 - **Cost:** One read per written row, only in that case. The worker's thread does it, so a transaction with over 256 KiB of writes still gets 112, as it does
   for any other conflict.

@@ -110,9 +110,37 @@ fn conflict_with_a_new_index_only_after_writing_its_collection_or_reporting_inde
 }
 
 #[test]
-fn conflict_with_statistics_that_have_passed_a_written_row() {
-    let (shard, mut session) = (&mut create_shard(), Session::new(3));
-    session.begin_transaction(shard, &build_insert([doc! {"_id": -1}]));
-    assert_eq!(count_documents(shard, doc! {"count": "habits"}), HABIT_COUNT);
-    assert_eq!(session.commit_transaction(shard), Some(112));
+fn count_the_written_rows_that_the_statistics_have_passed_unless_the_transaction_is_large() {
+    let large_document = doc! {"_id": -1, "body": "x".repeat(300_000)};
+    for (document, expected_error, added_count) in [(doc! {"_id": -1}, None, 1), (large_document, Some(112), 0)] {
+        let (shard, mut session) = (&mut create_shard(), Session::new(3));
+        session.begin_transaction(shard, &build_insert([document]));
+        assert_eq!(count_documents(shard, doc! {"count": "habits"}), HABIT_COUNT);
+        assert_eq!(session.commit_transaction(shard), expected_error);
+        assert_eq!(count_documents(shard, doc! {"count": "habits"}), HABIT_COUNT + added_count);
+    }
+}
+
+#[test]
+fn count_each_written_row_once_if_a_transaction_spans_only_some_steps_of_the_statistics() {
+    let shard = &mut create_shard();
+    // About one step per 10 documents.
+    for id in (0..HABIT_COUNT).step_by(1000) {
+        let large_document = doc! {"_id": f64::from(id) + 0.25, "body": "x".repeat(200_000)};
+        Session::new(1000 + id as u64).run_write(shard, &build_insert([large_document]));
+    }
+    let run_one_step = |shard: &mut TestShard| {
+        let initial_bytes = shard.context.applied_bytes;
+        run_until(shard, |shard| shard.context.applied_bytes > initial_bytes);
+    };
+    shard.send_operation(build_read(&doc! {"count": "habits"}));
+    run_one_step(shard);
+    let spread_ids = (0..HABIT_COUNT).step_by(1000).map(|id| doc! {"_id": f64::from(id) + 0.5});
+    let mut session = Session::new(3);
+    let caller = shard.send_operation(session.build_begin(&build_insert(spread_ids)));
+    run_until(shard, |shard| shard.get_response(caller).is_some());
+    session.accept_response(shard.get_response(caller).unwrap());
+    run_one_step(shard);
+    assert_eq!(session.commit_transaction(shard), None);
+    assert_eq!(count_documents(shard, doc! {"count": "habits"}), HABIT_COUNT + 200);
 }
