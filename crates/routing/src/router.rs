@@ -198,9 +198,11 @@ impl<T> Router<T> {
     }
 
     /// Makes every call whose token satisfies `is_expired` time out at the next tick.
-    pub fn expire_matching_calls(&mut self, is_expired: impl Fn(&T) -> bool) {
-        for call in self.calls.values_mut().filter(|call| is_expired(&call.token)) {
-            call.deadline = call.start_time;
+    pub fn expire_matching_calls(&mut self, is_expired: impl Fn(&mut T) -> bool) {
+        for call in self.calls.values_mut() {
+            if is_expired(&mut call.token) {
+                call.deadline = call.start_time;
+            }
         }
     }
 

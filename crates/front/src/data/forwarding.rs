@@ -313,6 +313,7 @@ impl FrontWorker {
         CallOutcome { result, was_resent, has_unacknowledged_delivery, lost_leader_count, was_withheld }: CallOutcome,
     ) {
         let route = operation.route.take().expect("a sent operation has a route");
+        let is_name_absent = std::mem::take(&mut operation.delivery.is_name_absent);
         let result = result.map(|response| match response {
             Response::TimedData(response, time, trace) => {
                 self.set_operation_time(&operation.request, time);
@@ -355,7 +356,7 @@ impl FrontWorker {
             );
         }
         let Ok(Response::Data(response)) = result else {
-            return self.handle_missing_response(context, operation, route);
+            return self.handle_missing_response(context, operation, route, is_name_absent);
         };
         if let (DataResponse::Rejected { code, .. }, DataOperation::Write { id, .. }) = (&response, &operation.action)
             && *code == ErrorCode::ConflictingOperationInProgress.get_number()
@@ -485,8 +486,15 @@ impl FrontWorker {
         );
     }
 
-    /// The database may have left an unreachable region, which cannot send a redirect.
-    fn handle_missing_response(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
+    /// The database may have left an unreachable region, which cannot send a redirect. With `is_name_absent`, an
+    /// earlier lookup has shown its drop, which holds unless the next one finds a newer route.
+    fn handle_missing_response(
+        &mut self,
+        context: &mut dyn Context,
+        mut operation: Box<Operation>,
+        route: Route,
+        is_name_absent: bool,
+    ) {
         // The request may end first, but the next one then has the new route.
         let correlation_id = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::Unreachable);
         if self.now >= self.get_deadline(&operation) {
@@ -504,6 +512,7 @@ impl FrontWorker {
                 Ok(new_route) if new_route.as_ref().is_none_or(|new_route| new_route.is_newer_than(&route)) => {
                     worker.handle_route(context, operation, result);
                 }
+                _ if is_name_absent => worker.handle_route(context, operation, Ok(None)),
                 _ if should_resend => {
                     worker.delay_operation(operation.with_stage(Stage::Admit(route)), worker.now + RETRY_DELAY)
                 }

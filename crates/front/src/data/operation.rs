@@ -55,6 +55,8 @@ pub struct DeliveryState {
     pub(super) lost_route: Option<(DatabaseId, Home)>,
     /// The database whose creation the catalog had finished before the current delivery.
     pub(super) created_database: Option<DatabaseId>,
+    /// The current call was ended by a lookup that began after the request's arrival, and found no database of its name.
+    pub(super) is_name_absent: bool,
 }
 
 pub struct Operation {

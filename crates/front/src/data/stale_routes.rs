@@ -28,6 +28,7 @@ impl FrontWorker {
                 .then(|| ((operation.database_name.clone(), route.database, route.home.epoch), route))
         };
         let routes: BTreeMap<_, _> = self.router.iterate_tokens().filter_map(get_slow_route).collect();
+        let lookup_time = self.now;
         for ((name, ..), route) in routes {
             let correlation_id = self.directory.refresh_route(&name, &route, RefreshReason::Unreachable);
             self.continuations.await_directory_event::<Option<Route>>(correlation_id, move |worker, _, result| {
@@ -35,14 +36,18 @@ impl FrontWorker {
                 if new_route.as_ref().is_some_and(|new_route| !new_route.is_newer_than(&route)) {
                     return;
                 }
+                let is_absent = new_route.is_none();
                 let has_moved = new_route.is_some_and(|new_route| new_route.database == route.database);
                 worker.router.expire_matching_calls(|owner| {
                     let CallOwner::Operation(operation) = owner else { return false };
                     let ClientRequest { kind, arrival_time, .. } = operation.request;
-                    (operation.route.as_ref(), &operation.database_name) == (Some(&route), &name)
+                    let is_expired = (operation.route.as_ref(), &operation.database_name) == (Some(&route), &name)
                         && (has_moved
                             || !kind.has_durable_effect()
-                            || worker.now - arrival_time >= DROPPED_HOME_TIMEOUT)
+                            || worker.now - arrival_time >= DROPPED_HOME_TIMEOUT);
+                    // A later request may follow a creation of the name that the lookup has missed.
+                    operation.delivery.is_name_absent |= is_expired && is_absent && arrival_time < lookup_time;
+                    is_expired
                 });
             });
         }

@@ -117,6 +117,27 @@ fn resend_to_the_cached_home_while_the_directory_is_in_an_older_history() {
 }
 
 #[test]
+fn report_the_drop_that_has_ended_a_slow_call_although_the_next_lookup_does_not_show_it() {
+    let (mut front, connection) = start_front();
+    front.send_command(connection, build_find());
+    front.advance_time(10);
+    assert!(front.store_calls.pop_back().is_some());
+
+    // The directory and then the catalog lack the name, so the call expires at the router's next tick.
+    front.catalog.is_database_dropped = true;
+    let initial_lookup_count = front.catalog.lookup_count;
+    assert!((0..500).any(|_| {
+        front.advance_time(1);
+        front.catalog.lookup_count == initial_lookup_count + 2
+    }));
+    assert_eq!(front.poll_reply(connection), None);
+
+    (front.catalog.is_database_dropped, front.change_entry) = (false, |_| None);
+    front.advance_time(4000);
+    assert_failure(&front.poll_reply(connection).unwrap(), 26, &[]);
+}
+
+#[test]
 fn never_fail_a_login_with_an_error_that_rules_out_an_earlier_write() {
     let (mut front, connection) = start_front();
     front.change_entry = |_| None;

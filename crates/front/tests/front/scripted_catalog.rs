@@ -20,6 +20,8 @@ static VERIFIER: LazyLock<ScramVerifier> = LazyLock::new(|| derive_verifier(PASS
 #[derive(Default)]
 pub struct FakeCatalog {
     pub dropped_users: Vec<&'static str>,
+    /// Lookups find no database.
+    pub is_database_dropped: bool,
     pub catalog_request_count: usize,
     pub lookup_count: usize,
     /// The empty pages of users that were sent. With `None`, such a query gets no response.
@@ -70,7 +72,8 @@ impl FakeCatalog {
 
     fn find_entry(&self, key: &EntryKey) -> Option<Entry> {
         let EntryKey::User(name) = key else {
-            return Some(Entry::Route(Route { database: DatabaseId(1), home: LOCAL_HOME, schema: None }));
+            let route = Route { database: DatabaseId(1), home: LOCAL_HOME, schema: None };
+            return (!self.is_database_dropped).then_some(Entry::Route(route));
         };
         let index = USERS.iter().position(|(user, _)| user == name && !self.dropped_users.contains(user))?;
         let role = if name == "root" { Role::Root } else { Role::ReadWrite };
