@@ -59,7 +59,8 @@ async fn check_erasure_beside_outage(driver: &mut Driver, deadline_seconds: u64)
     };
     simulation.sleep_for(deadline_seconds * SECOND).await;
     let (cause, home_region) = (format!("the deadline of {event}"), (source != target).then(|| target.to_owned()));
-    simulation.history.borrow_mut().erased_markers.push(ErasedMarker { marker, cause, home_region, start_time: None });
+    let erased = ErasedMarker { marker, database_name: NAME.to_owned(), cause, home_region, start_time: None };
+    simulation.history.borrow_mut().erased_markers.push(erased);
     assert_markers_erased(&simulation, &isolated_nodes);
     simulation.count_event(event);
     Some(())
@@ -118,6 +119,7 @@ async fn erase_new_marker(driver: &Driver, database_name: &str) {
     let cause = format!("the last compaction of {database_name}");
     simulation.history.borrow_mut().erased_markers.push(ErasedMarker {
         marker,
+        database_name: database_name.to_owned(),
         cause,
         home_region: None,
         start_time: None,

@@ -141,6 +141,7 @@ pub type Marker = [u8; 16];
 
 pub struct ErasedMarker {
     pub marker: Marker,
+    pub database_name: String,
     pub cause: String,
     /// The region that may keep the marker, if the document still exists.
     pub home_region: Option<String>,
@@ -170,6 +171,16 @@ impl History {
     pub fn add_loss(&mut self, loss: Loss) -> usize {
         self.losses.push(loss);
         self.losses.len() - 1
+    }
+
+    /// Makes `home_region` the only region that may keep the existing documents of `database_name`.
+    pub fn record_cancelled_move(&mut self, database_name: &str, home_region: &str) {
+        for erased in &mut self.erased_markers {
+            if erased.database_name == database_name && erased.home_region.is_some() {
+                erased.cause = format!("the cancelled move of {database_name}");
+                erased.home_region = Some(home_region.to_owned());
+            }
+        }
     }
 
     /// Returns whether an override may lose something that was committed between `start_time` and now.

@@ -63,7 +63,10 @@ async fn wait_for_moves(driver: &mut Driver) {
         let reply = driver.run_until("admin", &doc! {"listMoves": 1}, is_decided).await;
         let Some(entry) = list_documents(&reply, "moves").find(|entry| is_blocked(entry)) else { return };
         assert!(driver.simulation.get_time() < deadline, "no recovery: the move is not cancelled: {entry}");
-        _ = driver.run_command("admin", &doc! {"cancelMove": entry.get_str("database").unwrap()}).await;
+        let name = entry.get_str("database").unwrap();
+        if let Ok(reply) = driver.run_until_decided("admin", &doc! {"cancelMove": name}).await {
+            driver.simulation.history.borrow_mut().record_cancelled_move(name, reply.get_str("region").unwrap());
+        }
         driver.simulation.count_event("BlockedMoveCancelled");
     }
 }

@@ -100,6 +100,7 @@ impl NameClient {
             self.simulation.history.borrow_mut().erased_markers.extend(markers.into_iter().map(|marker| {
                 ErasedMarker {
                     marker,
+                    database_name: self.name.clone(),
                     cause: format!("{cause} of {}", self.name),
                     home_region: home_region.map(Into::into),
                     start_time,
