@@ -5,6 +5,7 @@
 //! expired/TIME                             no bytes; a stream that had served until then has expired
 //! logs/LOG/head                            `LogHead`; overwritten by every upload
 //! logs/LOG/closed                          empty; exists once another log has replaced this one
+//! logs/LOG/gap                             the range of commit times since the shard's previous log (`gaps`)
 //! logs/LOG/owner                           identifies the cluster (`ownership`); since cluster version 5
 //! logs/LOG/orphaned                        a time at which no shard wrote the log any more (`retention`)
 //! logs/LOG/undated                         ranges of commit times (`undated`); exists only after a wrong clock
@@ -34,6 +35,7 @@ pub(crate) const MANIFEST_PATH: &str = "manifest";
 pub(crate) const LOGS_DIRECTORY: &str = "logs";
 pub(crate) const EXPIRED_DIRECTORY: &str = "expired";
 pub(crate) const CATALOG_OBJECT: &str = "catalog";
+pub(crate) const GAP_OBJECT: &str = "gap";
 pub(crate) const OWNER_OBJECT: &str = "owner";
 pub(crate) const SCHEMAS_OBJECT: &str = "schemas";
 pub(crate) const USERS_DIRECTORY: &str = "users";

@@ -19,6 +19,7 @@ mod crypto;
 mod error;
 #[cfg(test)]
 mod fuzz_tests;
+mod gaps;
 mod history;
 mod layout;
 mod memory_store;

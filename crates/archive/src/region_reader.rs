@@ -2,10 +2,11 @@
 
 use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::error::{ArchiveError, Result};
+use crate::gaps::Gap;
 use crate::history::{History, Stream, format_time, read_streams};
 use crate::layout::{
-    CATALOG_OBJECT, EndReason, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_database_path,
-    build_partition_path,
+    CATALOG_OBJECT, EndReason, GAP_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects,
+    build_database_path, build_partition_path,
 };
 use crate::object_store::{Bucket, ObjectStoreFactory};
 use crate::ownership::LogOwners;
@@ -54,6 +55,7 @@ pub struct RegionReader {
     damaged_heads: BTreeMap<LogId, ArchiveError>,
     /// Includes those whose marker is damaged.
     closed_logs: BTreeSet<LogId>,
+    gaps: Vec<Result<Gap>>,
     undated_periods: UndatedPeriods,
     expired_time: CommitTime,
     /// The data shards that the region had at the newest copy of its schemas. Release 0.4.0 does not record them.
@@ -126,6 +128,7 @@ impl RegionReader {
         Ok(Self {
             siblings,
             undated_periods: read_undated_periods(&bucket, heads.clone(), Some(now_ms))?,
+            gaps: read_log_objects(&bucket, &logs, GAP_OBJECT)?.into_values().collect(),
             expired_time,
             shard_count,
             catalogs: catalogs
@@ -158,7 +161,25 @@ impl RegionReader {
                 .find(|(log, _)| !self.closed_logs.contains(log))
                 .map(|(_, error)| error.to_string())
                 .or_else(|| self.explain_missing_uploads(point))
+                .or_else(|| self.explain_gap(point))
         }
+    }
+
+    fn explain_gap(&self, point: RestorePoint) -> Option<String> {
+        let RestorePoint::Time(time_ms) = point else { return None };
+        self.gaps.iter().find_map(|gap| match gap {
+            Ok(gap) => {
+                let (last_ms, next_ms) = (gap.start.to_unix_ms() - 1, gap.end.to_unix_ms());
+                (last_ms < time_ms && time_ms < next_ms).then(|| {
+                    format!(
+                        "the archive of a shard has a gap between {} and {}",
+                        format_time(last_ms),
+                        format_time(next_ms)
+                    )
+                })
+            }
+            Err(error) => Some(error.to_string()),
+        })
     }
 
     /// A shard may have created databases after its last upload. The archive also has the logs of lost shards and

@@ -6,6 +6,7 @@
 use crate::base_image::{BasePosition, BaseWriter};
 use crate::crypto::Nonces;
 use crate::error::Result;
+use crate::gaps::extend_gap;
 use crate::layout::{Descriptor, EndReason, Origin, StreamObject, StreamPath, build_log_path};
 use crate::object_store::{Bucket, PutMode};
 use crate::ownership::store_writer;
@@ -107,6 +108,9 @@ impl Upload {
         let id = self.log.id;
         if let Some(history_nonces) = &self.owner_nonces {
             store_writer(bucket, &mut self.nonces, &[&[id], &self.log.closed_logs[..]].concat(), history_nonces)?;
+        }
+        if self.log.scan_position.is_some() {
+            extend_gap(bucket, &mut self.nonces, &self.log, self.watermark)?;
         }
         let closed_logs = self.log.closed_logs.iter();
         let markers = closed_logs.map(|log| bucket.seal_value(&mut self.nonces, build_log_path(*log, "closed"), &()));
