@@ -36,6 +36,7 @@ def create_archived_databases(cluster: Cluster, parent: Path, *names: str) -> di
 
 def stop_source(cluster: Cluster, archives: dict[str, ArchiveDirectory], parent: Path) -> Path:
     """Ends the outage of `HOME` after the last upload, and returns a copy of the master key."""
+    cluster.close_clients()
     cluster.kill_running_nodes()
     archives[HOME].replace_link(archives[HOME].objects)
     return Path(shutil.copy(cluster.directory / "archive.key", parent))
