@@ -25,7 +25,6 @@ DATABASE_COUNT = 24
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("The removal of two voters loses the abort of a transaction", is_deterministic=False)
 @with_trigger
 def test_abort_outlasts_the_decommission_of_two_of_five_stores(tmp_path: Path, is_triggered: bool) -> None:
     """Stores 0 and 1 miss the aborts, and later form the commits' majority. Control: no store is decommissioned."""

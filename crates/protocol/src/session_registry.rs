@@ -21,8 +21,8 @@ pub enum SessionMessage {
     /// Tells the front that holds this claim that a `Notify` has aborted it, so that its commit needs a `Verify`.
     LeaseRevocation(ClaimOwner),
     /// A `CopyRequest` for only the sessions of the partition with this index and of its descendants. From cluster version 5.
-    /// With the version of the requester's previous map, a store that is no voter responds too, and a copy is partial only
-    /// if its source has neither restarted nor left the partition since that version.
+    /// With the version of the requester's previous map, a store that has been no voter since then responds too, and the
+    /// `CopyPage::coverage` of a partial copy refers only to the requests that its source has received since then.
     SubtreeCopyRequest(CopyRequest, u32, Option<u64>),
 }
 
@@ -102,7 +102,8 @@ pub struct SessionResult {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ResultBatch {
     pub region: RegionId,
-    /// Set if the store's map is newer than `RequestBatch::map_version`, so that no front counts former voters.
+    /// The changes after `RequestBatch::map_version` and the version of the store's map, so that a front counts neither a
+    /// former voter nor one that knows only former voters. Release 0.4.0 sets it only if there are changes.
     pub map_delta: Option<Box<RegionMapDelta>>,
     /// The time since another store last began to copy this worker's records. That copy lacks later requests.
     pub snapshot_age: Option<Duration>,
@@ -123,7 +124,7 @@ pub struct CopyRequest {
     pub source: ShardId,
     /// The source responds only once its map has this version.
     pub map_version: u64,
-    /// A new voter responds before it has the records of the former voters.
+    /// After a change of voters, a voter responds before it has the records of the former ones.
     pub accepts_partial_copy: bool,
     pub position: CopyPosition,
 }
@@ -160,6 +161,6 @@ pub struct CopyPage {
     pub next_position: Option<CopyPosition>,
     /// The snapshot lacks no claim from this long before the page was sent until it was made.
     pub coverage: Duration,
-    /// The source has lost no request since it became a voter, but has yet to copy those of the former voters.
+    /// `coverage` applies only to the requests that the source has received as a voter, not to those of former voters.
     pub is_partial: bool,
 }

@@ -1,7 +1,10 @@
 //! One store worker's part of the registry that `hearthdb_protocol::session_registry` describes. It exists only in memory.
 
 mod generations;
+#[cfg(test)]
+mod model_tests;
 mod partition_map;
+mod reconfiguration;
 mod recovery;
 mod relay;
 mod table;
@@ -19,7 +22,8 @@ use hearthdb_protocol::session_registry::{
     CopiedRecord, CopyRequest, RequestBatch, ResultBatch, SessionMessage, SessionResult,
 };
 use hearthdb_protocol::worker::Context;
-use recovery::{Exports, Recovery, RecoveryCause, SkippedMaps};
+use reconfiguration::{PartialHistory, Reconfiguration};
+use recovery::{Exports, Recovery, RecoveryCause};
 use relay::Relay;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,6 +37,17 @@ const MIN_TABLE_LENGTH: usize = 16;
 const MIN_CLAIM_RETENTION: Duration = Duration::from_secs(125);
 /// A store that is no longer a voter keeps the records for this long, for the voters that replace it.
 const FORMER_PARTITION_RETENTION: Duration = Duration::from_secs(5);
+/// A requester that still needs a deferred copy repeats its request within this time.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The fields of a `SessionMessage::SubtreeCopyRequest`, with its sender and its arrival.
+struct ReceivedCopyRequest {
+    from: Address,
+    request: CopyRequest,
+    subtree_index: u32,
+    previous_version: Option<u64>,
+    time: Instant,
+}
 
 struct OwnPartition {
     table: SessionTable,
@@ -42,9 +57,60 @@ struct OwnPartition {
 
 struct FormerPartition {
     table: SessionTable,
-    /// As `CopyPage::is_partial`.
-    is_partial: bool,
+    /// Set if `table` may lack records from before a membership that the store was in.
+    partial_history: Option<PartialHistory>,
     removal_time: Instant,
+}
+
+/// The step from the store's previous map to `map`.
+struct MapChange<'a> {
+    previous_map: PartitionMap,
+    map: &'a RegionMap,
+    /// The result of `PartitionMap::find_skipped_version`.
+    skipped_version: u64,
+}
+
+impl MapChange<'_> {
+    /// Returns whether the maps between the two can have had other voters for `partition`.
+    fn may_have_skipped_voters(&self, partition: &Partition) -> bool {
+        let previous = self.previous_map.get_partition(partition.shard.index);
+        self.skipped_version < self.map.shards[&partition.shard].version
+            && !previous.is_some_and(|previous| partition.has_membership_of(previous))
+    }
+
+    /// Below version 5, a store could not rule out skipped voters, and would lose its coverage at each restart of another.
+    fn may_have_changed_voters(&self, partition: &Partition) -> bool {
+        let previous = self.previous_map.get_partition(partition.shard.index);
+        !previous.is_some_and(|previous| partition.has_voters(&previous.voters))
+            || (is_version_5_active() && self.may_have_skipped_voters(partition))
+    }
+
+    /// Continues `running`, which has not copied the records of its own memberships yet, or else starts from `history`.
+    fn build_reconfiguration(
+        &self,
+        partition: &Partition,
+        running: Option<Reconfiguration>,
+        history: PartialHistory,
+        needs_full_copy: bool,
+    ) -> RecoveryCause {
+        let mut reconfiguration = running.unwrap_or_else(|| Reconfiguration {
+            history,
+            needs_full_copy,
+            previous_version: self.previous_map.get_version(),
+            former_memberships: Vec::new(),
+            possible_voters: BTreeSet::new(),
+        });
+        let index = partition.shard.index;
+        let former_voters = self.previous_map.find_voters(index).expect("the previous map has the changed shard");
+        if !reconfiguration.former_memberships.contains(former_voters) {
+            reconfiguration.former_memberships.push(former_voters.clone());
+        }
+        if self.may_have_skipped_voters(partition) {
+            reconfiguration.possible_voters.extend(self.previous_map.list_possible_voters(index, self.map));
+            reconfiguration.possible_voters.extend(&partition.voters);
+        }
+        RecoveryCause::Reconfiguration(reconfiguration)
+    }
 }
 
 pub struct SessionRegistry {
@@ -67,6 +133,8 @@ pub struct SessionRegistry {
     /// The sessions of other partitions, from a front whose map differs or that is looking for a newer one.
     substitute_table: SessionTable,
     exports: Exports,
+    /// The requests that await a newer map or the end of a recovery, by their source's shard index and recovery id.
+    deferred_requests: BTreeMap<(u32, u64), ReceivedCopyRequest>,
     relay: Relay,
 }
 
@@ -96,6 +164,7 @@ impl SessionRegistry {
             former_partitions: BTreeMap::new(),
             substitute_table: SessionTable::new(region, start_horizon, now),
             exports: Exports::default(),
+            deferred_requests: BTreeMap::new(),
             relay: Relay::new(region, now),
         }
     }
@@ -114,16 +183,17 @@ impl SessionRegistry {
                 self.handle_requests(context, map, from, &batch);
                 return batch.map_version > map.version;
             }
-            SessionMessage::CopyRequest(request) | SessionMessage::SubtreeCopyRequest(request, ..)
-                if request.map_version > map.version =>
-            {
-                return true;
-            }
-            SessionMessage::CopyRequest(request) => {
-                self.handle_copy_request(context, from, request, request.source.index, None)
-            }
-            SessionMessage::SubtreeCopyRequest(request, index, previous_version) => {
-                self.handle_copy_request(context, from, request, index, previous_version)
+            SessionMessage::CopyRequest(request) | SessionMessage::SubtreeCopyRequest(request, ..) => {
+                let (subtree_index, previous_version) = match message {
+                    SessionMessage::SubtreeCopyRequest(_, index, previous_version) => (index, previous_version),
+                    _ => (request.source.index, None),
+                };
+                let time = context.get_time();
+                self.handle_copy_request(
+                    context,
+                    ReceivedCopyRequest { from, request, subtree_index, previous_version, time },
+                );
+                return request.map_version > map.version;
             }
             SessionMessage::CopyPage(page) => {
                 if let Some(&index) = self.recovery_indexes.get(&page.request.recovery_id)
@@ -149,6 +219,7 @@ impl SessionRegistry {
         }
         self.former_partitions.retain(|_, partition| now - partition.removal_time < FORMER_PARTITION_RETENTION);
         self.exports.expire_snapshots(now);
+        self.deferred_requests.retain(|_, received| now - received.time < DEFERRAL_TIMEOUT);
         self.relay.expire_entries(now);
     }
 
@@ -167,35 +238,34 @@ impl SessionRegistry {
         MAX_RECORD_COUNT / self.partitions.len().max(1)
     }
 
-    fn handle_copy_request(
-        &mut self,
-        context: &mut dyn Context,
-        from: Address,
-        request: CopyRequest,
-        subtree_index: u32,
-        previous_version: Option<u64>,
-    ) {
-        // The requester ignores the horizon of a partial copy, which therefore must lack no record of a skipped map.
-        let removal_version = self.removal_versions.get(&request.source.index).copied().unwrap_or(0);
-        let may_be_partial = previous_version.is_none_or(|version| self.start_version.max(removal_version) <= version);
-        if let Some(OwnPartition { table, recovery, .. }) = self.partitions.get(&request.source.index) {
-            let accepts_partial_copy = request.accepts_partial_copy && may_be_partial;
-            if !recovery
-                .as_ref()
-                .is_some_and(|recovery| recovery.defers_export(accepts_partial_copy, context.get_time()))
-            {
-                let is_partial = may_be_partial && recovery.as_ref().is_some_and(Recovery::is_promotion);
-                self.exports.handle_request(context, from, request, subtree_index, table, is_partial);
-            }
-        } else if let Some(FormerPartition { table, is_partial, .. }) =
-            self.former_partitions.get(&request.source.index)
+    fn handle_copy_request(&mut self, context: &mut dyn Context, received: ReceivedCopyRequest) {
+        let ReceivedCopyRequest { from, request, subtree_index, previous_version, .. } = received;
+        let (index, now) = (request.source.index, context.get_time());
+        let recovery = self.partitions.get(&index).and_then(|partition| partition.recovery.as_ref());
+        if request.map_version > self.map.get_version()
+            || recovery.is_some_and(|recovery| recovery.defers_export(request.accepts_partial_copy, now))
         {
-            self.exports.handle_request(context, from, request, subtree_index, table, may_be_partial && *is_partial);
-        } else if previous_version.is_some() && may_be_partial {
-            let now = context.get_time();
-            let empty_table = SessionTable::new(self.region, compute_horizon(now, Duration::ZERO), now);
-            self.exports.handle_request(context, from, request, subtree_index, &empty_table, true);
+            self.deferred_requests.insert((index, request.recovery_id), received);
+            return;
         }
+        // This process has seen a map without itself as a voter that is no newer than the requester's previous one.
+        let removal_version = self.removal_versions.get(&index).copied().unwrap_or(0);
+        let has_joined_later =
+            previous_version.is_some_and(|version| self.start_version.max(removal_version) <= version);
+        let empty_table;
+        let (table, history) = if let Some(OwnPartition { table, .. }) = self.partitions.get(&index) {
+            (table, recovery.and_then(Recovery::get_partial_history))
+        } else if let Some(FormerPartition { table, partial_history, .. }) = self.former_partitions.get(&index) {
+            (table, *partial_history)
+        } else if has_joined_later {
+            empty_table = SessionTable::new(self.region, Horizon::MAX, now);
+            (&empty_table, Some(PartialHistory { horizon: Horizon::MAX, is_promotion: true }))
+        } else {
+            return;
+        };
+        let partial_horizon = history
+            .map(|history| if history.is_promotion && has_joined_later { Horizon::MIN } else { history.horizon });
+        self.exports.handle_request(context, from, request, subtree_index, table, partial_horizon);
     }
 
     fn handle_requests(&mut self, context: &mut dyn Context, map: &RegionMap, from: Address, batch: &RequestBatch) {
@@ -217,7 +287,7 @@ impl SessionRegistry {
             results.extend(request.token.map(|_| SessionResult { partition, is_recovering, ..result }));
         }
         if !results.is_empty() {
-            let map_delta = (map.version > batch.map_version).then(|| Box::new(map.compute_delta(batch.map_version)));
+            let map_delta = Some(Box::new(map.compute_delta(batch.map_version)));
             let snapshot_age = self.exports.get_snapshot_age(now);
             let batch = ResultBatch { region: self.region, map_delta, snapshot_age, results };
             context.send_message(from, &Message::Session(SessionMessage::Results(batch)));
@@ -234,8 +304,10 @@ impl SessionRegistry {
         if map.version == self.map.get_version() {
             return;
         }
-        let previous_map = std::mem::replace(&mut self.map, PartitionMap::new(map));
-        if self.is_map_stored || previous_map.iterate_partitions().next().is_none() {
+        let partition_map = self.map.build_successor(map);
+        let previous_map = std::mem::replace(&mut self.map, partition_map);
+        let change = MapChange { skipped_version: previous_map.find_skipped_version(map), previous_map, map };
+        if self.is_map_stored || change.previous_map.iterate_partitions().next().is_none() {
             self.start_version = map.version;
         }
         if !self.is_map_stored && is_region_bootstrapping(map, self.region) {
@@ -261,10 +333,13 @@ impl SessionRegistry {
         }
         for partition in own_partitions {
             let index = partition.shard.index;
-            let mut own_partition = previous_partitions.remove(&index).unwrap_or_else(|| {
-                let records = early_records.remove(&index).unwrap_or_default();
-                self.create_partition(context, &partition, &previous_map, map, records)
-            });
+            let mut own_partition = match previous_partitions.remove(&index) {
+                Some(own_partition) => self.update_partition(context, &partition, &change, own_partition),
+                None => {
+                    let records = early_records.remove(&index).unwrap_or_default();
+                    self.create_partition(context, &partition, &change, records)
+                }
+            };
             let share = MAX_RECORD_COUNT as u64 * key_counts[&index] / own_key_count.max(1);
             own_partition.max_length = (share as usize).max(MIN_TABLE_LENGTH);
             self.partitions.insert(index, own_partition);
@@ -273,44 +348,94 @@ impl SessionRegistry {
             .filter_map(|(index, partition)| Some((partition.recovery.as_ref()?.get_id(), *index)))
             .collect();
         for (index, OwnPartition { table, recovery, .. }) in previous_partitions {
-            let is_partial = recovery.as_ref().is_some_and(Recovery::is_promotion);
+            let partial_history = recovery.as_ref().and_then(Recovery::get_partial_history);
             self.removal_versions.insert(index, map.version);
-            self.former_partitions.insert(index, FormerPartition { table, is_partial, removal_time: now });
+            self.former_partitions.insert(index, FormerPartition { table, partial_history, removal_time: now });
         }
+        self.former_partitions.retain(|index, FormerPartition { table, partial_history, .. }| {
+            if self.map.get_partition(*index).is_none_or(|partition| !change.may_have_skipped_voters(partition)) {
+                return true;
+            }
+            // The store may be a voter of a skipped map, in which an earlier process may have received requests.
+            partial_history.get_or_insert(PartialHistory { horizon: table.get_start_horizon(), is_promotion: false });
+            !self.is_map_stored
+        });
         self.advance_recoveries(context);
+        for received in std::mem::take(&mut self.deferred_requests).into_values() {
+            self.handle_copy_request(context, received);
+        }
+    }
+
+    /// Starts a recovery, whose sources respond only once they have the voters of `partition` and of any copied parent.
+    fn start_recovery(
+        &self,
+        context: &mut dyn Context,
+        partition: &Partition,
+        map: &RegionMap,
+        cause: RecoveryCause,
+    ) -> Option<Recovery> {
+        let parent = self.map.find_parent(partition.shard.index).filter(|_| matches!(cause, RecoveryCause::Split));
+        let map_version =
+            map.shards[&partition.shard].version.max(parent.map_or(0, |parent| map.shards[&parent.shard].version));
+        Some(Recovery::new(context, partition.shard.index, cause, map_version))
+    }
+
+    /// Starts a new recovery of a partition whose voter this store remains, if the sources of its records have changed.
+    fn update_partition(
+        &self,
+        context: &mut dyn Context,
+        partition: &Partition,
+        change: &MapChange<'_>,
+        OwnPartition { mut table, recovery, max_length }: OwnPartition,
+    ) -> OwnPartition {
+        let now = context.get_time();
+        let cause = if change.may_have_changed_voters(partition) {
+            let history = PartialHistory { horizon: table.get_start_horizon(), is_promotion: false };
+            table.reset_coverage(now);
+            let recovery = recovery.filter(|recovery| recovery.is_progressing(now));
+            let needs_full_copy = recovery.is_some();
+            let running = recovery.and_then(Recovery::into_reconfiguration);
+            match self.is_map_stored {
+                true => RecoveryCause::Restart,
+                false => change.build_reconfiguration(partition, running, history, needs_full_copy),
+            }
+        } else if recovery.as_ref().is_some_and(Recovery::is_split)
+            && self.map.find_parent(partition.shard.index).is_some_and(|parent| change.may_have_changed_voters(parent))
+        {
+            RecoveryCause::Split
+        } else {
+            return OwnPartition { table, recovery, max_length };
+        };
+        OwnPartition { table, recovery: self.start_recovery(context, partition, change.map, cause), max_length }
     }
 
     fn create_partition(
         &mut self,
         context: &mut dyn Context,
-        Partition { shard, voters }: &Partition,
-        previous_map: &PartitionMap,
-        map: &RegionMap,
+        partition: &Partition,
+        change: &MapChange<'_>,
         mut records: Vec<(SessionKey, CopiedRecord)>,
     ) -> OwnPartition {
-        let (own_node, now) = (context.get_address().node, context.get_time());
-        let (current_horizon, map_version) = (compute_horizon(now, Duration::ZERO), map.shards[shard].version);
-        let (cause, horizon) = match previous_map.find_voters(shard.index) {
-            // An earlier process may have been a voter in a map that it has not stored.
-            _ if self.is_map_stored || previous_map.iterate_partitions().next().is_none() => {
-                (RecoveryCause::Restart, self.start_horizon)
-            }
+        let (shard, own_node, now) = (partition.shard, context.get_address().node, context.get_time());
+        let current_horizon = compute_horizon(now, Duration::ZERO);
+        let (cause, horizon) = match change.previous_map.find_voters(shard.index) {
+            // An earlier process may have been a voter in a map that it has not stored, and other voters may have
+            // confirmed records while this process had no map.
+            _ if self.is_map_stored || change.previous_map.iterate_partitions().next().is_none() => (
+                RecoveryCause::Restart,
+                if self.start_horizon == Horizon::MIN { Horizon::MIN } else { current_horizon },
+            ),
             Some(former_voters) if !former_voters.contains(&own_node) => {
-                let mut new_voters = voters.clone();
-                new_voters.retain(|node| *node != own_node && !former_voters.contains(node));
-                // A store needs one version of the map to join, and another to leave.
-                let knows_all_voters = map_version <= previous_map.get_version() + 1;
-                let is_mostly_new = !new_voters.is_empty() && 2 * new_voters.len() + 1 >= voters.len();
-                let skipped_maps = (!knows_all_voters && is_mostly_new && is_version_5_active()).then(|| {
-                    let mut stores = BTreeSet::from_iter(map.stores.keys().chain(former_voters).chain(voters).copied());
-                    stores.remove(&own_node);
-                    SkippedMaps { previous_version: previous_map.get_version(), other_stores: Vec::from_iter(stores) }
-                });
-                let former_voters = former_voters.clone();
-                (
-                    RecoveryCause::Promotion { former_voters, new_voters, knows_all_voters, skipped_maps },
-                    current_horizon,
-                )
+                let history = PartialHistory { horizon: current_horizon, is_promotion: true };
+                (change.build_reconfiguration(partition, None, history, true), current_horizon)
+            }
+            // The shard may have had other voters since it has formed, whose records its parent lacks.
+            initial_members
+                if change.may_have_skipped_voters(partition)
+                    && initial_members.is_none_or(|members| !partition.has_voters(members))
+                    && self.map.find_parent(shard.index).is_some() =>
+            {
+                (RecoveryCause::Restart, current_horizon)
             }
             // Also in a new region, where a parent can have granted claims while this store knew of no directory.
             _ if self.map.find_parent(shard.index).is_some() => (RecoveryCause::Split, current_horizon),
@@ -321,7 +446,7 @@ impl SessionRegistry {
         }
         let mut table = SessionTable::new(self.region, horizon, now);
         records.into_iter().for_each(|(session, record)| table.import_record(session, record, now));
-        let recovery = Some(Recovery::new(context, shard.index, cause, map_version));
+        let recovery = self.start_recovery(context, partition, change.map, cause);
         OwnPartition { table, recovery, max_length: MIN_TABLE_LENGTH }
     }
 
@@ -339,6 +464,10 @@ impl SessionRegistry {
             recovery.advance_recovery(context, &self.map, partition, table, self.recovery_indexes.len())
         }) {
             self.recovery_indexes.remove(&recovery.get_id());
+            let deferred_requests = self.deferred_requests.extract_if((index, 0)..=(index, u64::MAX), |_, _| true);
+            for (_, received) in Vec::from_iter(deferred_requests) {
+                self.handle_copy_request(context, received);
+            }
         }
     }
 }

@@ -6,17 +6,31 @@
 
 use hearthdb_base::{Address, NodeId, ShardId};
 use hearthdb_protocol::data::SessionKey;
-use hearthdb_protocol::region_map::{NodeList, RegionMap};
+use hearthdb_protocol::region_map::{NodeList, RegionMap, ShardRecord, Versioned};
+use hearthdb_protocol::replication::LogPosition;
 use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Partition {
     pub shard: ShardId,
     pub voters: NodeList,
+    /// Every map from this version on that `PartitionMap::build_successor` has seen has these voters.
+    pub voters_version: u64,
+    target: NodeList,
+    membership_position: LogPosition,
 }
 
 impl Partition {
+    pub(crate) fn has_voters(&self, nodes: &[NodeId]) -> bool {
+        self.voters.len() == nodes.len() && self.voters.iter().all(|node| nodes.contains(node))
+    }
+
+    /// Returns whether the shard has kept its membership since `earlier`, also in any map between the two.
+    pub(crate) fn has_membership_of(&self, earlier: &Self) -> bool {
+        self.membership_position == earlier.membership_position && self.has_voters(&earlier.voters)
+    }
+
     pub fn get_address(&self, node: NodeId) -> Address {
         Address { node, worker: self.shard.worker }
     }
@@ -45,20 +59,53 @@ pub struct PartitionMap {
     key_mask: u32,
     /// The first voters of each shard that has yet to form, by shard index.
     initial_members: BTreeMap<u32, NodeList>,
+    decommissioned_stores: Vec<NodeId>,
 }
 
 impl PartitionMap {
-    pub fn new(map: &RegionMap) -> Self {
+    /// Returns the partitions of `map`, which follows this one.
+    pub fn build_successor(&self, map: &RegionMap) -> Self {
+        let build_partition = |(&shard, Versioned { version, record }): (&ShardId, &Versioned<ShardRecord>)| {
+            let ShardRecord { voters, target, membership_position, .. } = record.clone();
+            let mut partition = Partition { shard, voters, voters_version: *version, target, membership_position };
+            if let Some(previous) =
+                self.get_partition(shard.index).filter(|previous| previous.has_voters(&partition.voters))
+            {
+                partition.voters_version = previous.voters_version.min(*version);
+            }
+            (shard.index, partition)
+        };
         let shards =
             map.shards.iter().filter(|(_, entry)| !entry.record.voters.is_empty() && !entry.record.is_abandoned());
-        let partitions: FxHashMap<_, _> = shards
-            .map(|(&shard, entry)| (shard.index, Partition { shard, voters: entry.record.voters.clone() }))
-            .collect();
+        let partitions: FxHashMap<_, _> = shards.map(build_partition).collect();
         let key_mask = compute_mask(partitions.keys().copied().max().unwrap_or(0));
         let bootstrapping_shards = map.shards.iter().filter(|(_, entry)| entry.record.is_bootstrapping());
         let initial_members =
             bootstrapping_shards.map(|(shard, entry)| (shard.index, entry.record.target.clone())).collect();
-        Self { version: map.version, partitions, key_mask, initial_members }
+        let decommissioned_stores =
+            map.stores.iter().filter(|(_, entry)| entry.record.is_decommissioned).map(|(node, _)| *node).collect();
+        Self { version: map.version, partitions, key_mask, initial_members, decommissioned_stores }
+    }
+
+    /// Returns the first version after this map's whose record `later_map` lacks. Each version changes one record, so only
+    /// a shard whose entry is newer than that can have had another record between the two maps.
+    pub(crate) fn find_skipped_version(&self, later_map: &RegionMap) -> u64 {
+        let shard_versions = later_map.shards.values().map(|entry| entry.version);
+        let versions = shard_versions.chain(later_map.stores.values().map(|entry| entry.version));
+        let versions = BTreeSet::from_iter(versions.filter(|version| *version > self.version));
+        versions
+            .into_iter()
+            .fold(self.version + 1, |next_version, version| next_version + u64::from(version == next_version))
+    }
+
+    /// Returns the stores that can have been voters of the shard `index` between this map and `later_map`.
+    pub(crate) fn list_possible_voters(&self, index: u32, later_map: &RegionMap) -> BTreeSet<NodeId> {
+        let stores = later_map.stores.iter();
+        let stores = stores
+            .filter(|(node, entry)| !(entry.record.is_decommissioned && self.decommissioned_stores.contains(node)));
+        let members =
+            self.get_partition(index).into_iter().flat_map(|partition| [&partition.voters, &partition.target]);
+        stores.map(|(node, _)| node).chain(members.chain(self.find_voters(index)).flatten()).copied().collect()
     }
 
     /// Returns the voters of the shard `index`, or those with which it will form.

@@ -1,23 +1,21 @@
-//! Copies the records of a partition after this store has started or become one of its voters.
+//! Copies the records of a partition after this store has started or become one of its voters, or the voters have changed.
 //!
 //! # Invariants
-//! - A recovery ends only with copies of enough voters to intersect every majority that this process was not part of.
-//!   They are a majority of the other voters, or a majority of the former voters and all voters that are new in this map.
-//!   The latter counts only if no store can have both joined and left between two maps of this store,
-//!   or together with a copy from every other store of the region, as `SkippedMaps` describes.
+//! - A recovery extends the coverage only with copies of enough voters to intersect every majority that may lack this
+//!   process. They are a majority of the other voters, none of them partial, or those that `Reconfiguration` requires.
 //! - A copy has every record that its source held at the first request. From then on the source gives each front a map
 //!   that is at least as new as the requester's, so no front counts it toward a majority of the former voters.
 
 use crate::partition_map::{Partition, PartitionMap, is_in_subtree};
+use crate::reconfiguration::{PartialHistory, Reconfiguration, find_common_horizon};
 use crate::table::{Horizon, SessionTable, compute_age, compute_horizon};
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Address, Instant, NodeId, ShardId};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::message::Message;
-use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::session_registry::{CopiedRecord, CopyPage, CopyPosition, CopyRequest, SessionMessage};
 use hearthdb_protocol::worker::Context;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The interval grows by this much per `RECOVERIES_PER_RESEND_INTERVAL`, so that resends do not outrun their source.
@@ -25,6 +23,10 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(90);
 const RECOVERIES_PER_RESEND_INTERVAL: usize = 512;
 /// After this long without a page, a recovery no longer delays the store's readiness or other stores' copies.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this long without a page, a reconfiguration ends, because its missing sources may never return.
+const RECONFIGURATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// No front requires more coverage for a first statement, so a reconfiguration with this much awaits no further copy.
+const SUFFICIENT_COVERAGE: Duration = Duration::from_secs(62);
 /// A source discards a snapshot that was not requested for this long.
 const SNAPSHOT_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const PAGE_RECORD_COUNT: usize = 2048;
@@ -35,27 +37,13 @@ enum Import {
     Complete { horizon: Horizon, is_partial: bool },
 }
 
-/// A voter of a map that this store has skipped can be any of `other_stores`. Each of them copies either every record that
-/// it has received as a voter since `previous_version`, or a table whose horizon limits the coverage.
-pub struct SkippedMaps {
-    pub previous_version: u64,
-    pub other_stores: Vec<NodeId>,
-}
-
 pub enum RecoveryCause {
     /// The process has started as a voter, or the partition has no predecessor.
     Restart,
     /// This process has seen the shard form, so the partition's parent has all of its earlier records.
     Split,
-    /// The store's previous map had `former_voters`. `new_voters` are the other stores that have joined since then.
-    /// Unless `knows_all_voters`, further ones may have joined and left. Then `skipped_maps` is set if every majority of
-    /// the other voters has a new one, so that their recoveries would wait for each other.
-    Promotion {
-        former_voters: NodeList,
-        new_voters: NodeList,
-        knows_all_voters: bool,
-        skipped_maps: Option<SkippedMaps>,
-    },
+    /// This process has seen the partition's voters change.
+    Reconfiguration(Reconfiguration),
 }
 
 pub struct Recovery {
@@ -66,18 +54,6 @@ pub struct Recovery {
     map_version: u64,
     imports: BTreeMap<(ShardId, NodeId), Import>,
     progress_time: Instant,
-}
-
-/// Returns the time from which a majority of `node_count` copies, among them those of `horizons`, lacks no claim.
-fn find_majority_horizon(horizons: impl Iterator<Item = Horizon>, node_count: usize) -> Option<Horizon> {
-    let mut horizons = Vec::from_iter(horizons);
-    debug_assert!(
-        horizons.len() <= node_count,
-        "a voter's copy is counted twice: copy_count={} node_count={node_count}",
-        horizons.len()
-    );
-    horizons.sort_unstable();
-    horizons.get(node_count / 2).copied()
 }
 
 impl Recovery {
@@ -94,22 +70,31 @@ impl Recovery {
         now - self.progress_time < PROGRESS_TIMEOUT
     }
 
-    pub fn is_promotion(&self) -> bool {
-        matches!(self.cause, RecoveryCause::Promotion { .. })
+    pub fn is_split(&self) -> bool {
+        matches!(self.cause, RecoveryCause::Split)
     }
 
-    fn get_skipped_maps(&self) -> Option<&SkippedMaps> {
-        let RecoveryCause::Promotion { skipped_maps, .. } = &self.cause else { return None };
-        skipped_maps.as_ref()
+    fn get_reconfiguration(&self) -> Option<&Reconfiguration> {
+        let RecoveryCause::Reconfiguration(reconfiguration) = &self.cause else { return None };
+        Some(reconfiguration)
     }
 
-    /// A copy of a new voter lacks the partition's history until that voter has the records of its predecessors.
+    pub fn into_reconfiguration(self) -> Option<Reconfiguration> {
+        let RecoveryCause::Reconfiguration(reconfiguration) = self.cause else { return None };
+        Some(reconfiguration)
+    }
+
+    pub fn get_partial_history(&self) -> Option<PartialHistory> {
+        self.get_reconfiguration().map(|reconfiguration| reconfiguration.history)
+    }
+
+    /// A copy of a voter lacks the partition's history until that voter has the records of its predecessors.
     pub fn defers_export(&self, accepts_partial_copy: bool, now: Instant) -> bool {
         self.is_progressing(now)
             && match self.cause {
                 RecoveryCause::Restart => false,
                 RecoveryCause::Split => true,
-                RecoveryCause::Promotion { .. } => !accepts_partial_copy,
+                RecoveryCause::Reconfiguration(_) => !accepts_partial_copy,
             }
     }
 
@@ -123,18 +108,11 @@ impl Recovery {
         recovery_count: usize,
     ) -> bool {
         let resend_interval = RESEND_INTERVAL * recovery_count.div_ceil(RECOVERIES_PER_RESEND_INTERVAL) as u32;
-        let (is_split, now) = (matches!(self.cause, RecoveryCause::Split), context.get_time());
-        let source = map.find_parent(partition.shard.index).filter(|_| is_split).unwrap_or(partition);
-        let mut voters = source.voters.clone();
-        voters.retain(|node| source.shard != partition.shard || *node != context.get_address().node);
-        let mut nodes = voters.clone();
-        if let RecoveryCause::Promotion { former_voters, new_voters, .. } = &self.cause {
-            nodes.extend(former_voters.iter().chain(new_voters).copied().filter(|node| !voters.contains(node)));
-        }
-        if let Some(skipped_maps) = self.get_skipped_maps() {
-            nodes.retain(|node| !skipped_maps.other_stores.contains(node));
-            nodes.extend(skipped_maps.other_stores.iter().copied());
-        }
+        let (own_node, now) = (context.get_address().node, context.get_time());
+        let source = map.find_parent(partition.shard.index).filter(|_| self.is_split()).unwrap_or(partition);
+        let mut nodes = BTreeSet::from_iter(source.voters.iter().copied());
+        nodes.extend(self.get_reconfiguration().into_iter().flat_map(Reconfiguration::iterate_sources));
+        nodes.retain(|node| source.shard != partition.shard || *node != own_node);
         for &node in &nodes {
             let position = match self.imports.get(&(source.shard, node)) {
                 Some(Import::Complete { .. }) => continue,
@@ -144,18 +122,30 @@ impl Recovery {
             };
             self.request_page(context, source.shard, node, position);
         }
-        // A partial copy would limit the coverage, so it counts only once the former voters have timed out.
-        let copies = voters.iter().filter_map(|node| self.find_copy(source.shard, *node));
-        let horizons = copies.filter(|(_, is_partial)| !is_partial || !self.is_progressing(now)).map(|copy| copy.0);
-        let horizons = [find_majority_horizon(horizons, voters.len()), self.find_promotion_horizon(source.shard)];
-        let horizon = horizons.into_iter().flatten().min();
-        // The first majority of a parent's copies can include a store that has just restarted, and lacks earlier claims.
-        let awaits_older_copy = is_split
-            && self.is_progressing(now)
-            && horizon > Some(compute_horizon(now, PROGRESS_TIMEOUT))
-            && voters.iter().any(|node| self.find_copy(source.shard, *node).is_none());
-        let has_majority = horizon.inspect(|horizon| table.extend_coverage(*horizon)).is_some();
-        (has_majority && !awaits_older_copy) || nodes.is_empty()
+        let find_copy = |node| self.find_copy(source.shard, node);
+        let voters = source.voters.iter().filter(|node| nodes.contains(node));
+        // A partial copy extends no coverage, so it counts only once the other sources have timed out.
+        let horizons = voters.clone().filter_map(|node| match find_copy(*node)? {
+            (horizon, false) => Some(horizon),
+            (_, true) => (!self.is_progressing(now)).then_some(Horizon::MAX),
+        });
+        let majority_horizon = find_common_horizon(horizons, voters.count() / 2 + 1);
+        let reconfiguration = self.get_reconfiguration();
+        let former_horizon =
+            reconfiguration.and_then(|change| change.find_horizon(own_node, &source.voters, find_copy));
+        let horizon = majority_horizon.into_iter().chain(former_horizon).min();
+        horizon.inspect(|horizon| table.extend_coverage(*horizon));
+        // The first sufficient copies can include a store that has just restarted, and lacks earlier claims.
+        let min_coverage = match self.cause {
+            RecoveryCause::Restart => return horizon.is_some() || nodes.is_empty(),
+            RecoveryCause::Split => PROGRESS_TIMEOUT,
+            RecoveryCause::Reconfiguration(_) => SUFFICIENT_COVERAGE,
+        };
+        let lacks_copy = nodes.iter().any(|node| find_copy(*node).is_none());
+        match horizon {
+            Some(horizon) => horizon <= compute_horizon(now, min_coverage) || !(lacks_copy && self.is_progressing(now)),
+            None => reconfiguration.is_some() && (!lacks_copy || now - self.progress_time >= RECONFIGURATION_TIMEOUT),
+        }
     }
 
     /// Returns the horizon of the completed copy from `node`, and its `CopyPage::is_partial`.
@@ -166,32 +156,15 @@ impl Recovery {
         }
     }
 
-    /// A majority of a skipped membership has one of `possible_voters`, or is a majority of the former voters.
-    fn find_promotion_horizon(&self, source: ShardId) -> Option<Horizon> {
-        let RecoveryCause::Promotion { former_voters, new_voters, knows_all_voters, skipped_maps } = &self.cause else {
-            return None;
-        };
-        let possible_voters: &[NodeId] =
-            if *knows_all_voters { new_voters } else { &skipped_maps.as_ref()?.other_stores };
-        let copies = former_voters.iter().filter_map(|node| self.find_copy(source, *node));
-        let horizons = copies.filter(|(_, is_partial)| !is_partial).map(|(horizon, _)| horizon);
-        possible_voters.iter().try_fold(find_majority_horizon(horizons, former_voters.len())?, |horizon, node| {
-            let (voter_horizon, is_partial) = self.find_copy(source, *node)?;
-            Some(if is_partial { horizon } else { horizon.max(voter_horizon) })
-        })
-    }
-
     fn request_page(&mut self, context: &mut dyn Context, source: ShardId, node: NodeId, position: CopyPosition) {
-        // Stores that have become voters together would otherwise wait for each other.
-        let accepts_partial_copy =
-            matches!(&self.cause, RecoveryCause::Promotion { new_voters, .. } if new_voters.contains(&node));
+        let accepts_partial_copy = self.get_reconfiguration().is_some_and(|change| change.accepts_partial_copy(node));
         let request =
             CopyRequest { recovery_id: self.id, source, map_version: self.map_version, accepts_partial_copy, position };
         let message = Message::Session(match is_version_5_active() {
             true => SessionMessage::SubtreeCopyRequest(
                 request,
                 self.index,
-                self.get_skipped_maps().map(|maps| maps.previous_version),
+                self.get_reconfiguration().map(|change| change.previous_version),
             ),
             false => SessionMessage::CopyRequest(request),
         });
@@ -235,7 +208,7 @@ pub struct Exports {
 }
 
 impl Exports {
-    /// Sends a page of the records in the subtree of `subtree_index`.
+    /// Sends a page of the records in the subtree of `subtree_index`. With `partial_horizon`, the copy is partial.
     pub fn handle_request(
         &mut self,
         context: &mut dyn Context,
@@ -243,14 +216,15 @@ impl Exports {
         request: CopyRequest,
         subtree_index: u32,
         table: &SessionTable,
-        is_partial: bool,
+        partial_horizon: Option<Horizon>,
     ) {
         let now = context.get_time();
         let snapshot = self.snapshots.entry((request.recovery_id, request.source)).or_insert_with(|| {
             self.last_snapshot_time = Some(now);
             let records =
                 table.export_records(now).filter(|(session, _)| is_in_subtree(*session, subtree_index)).collect();
-            let (id, horizon) = (context.generate_random(), table.get_horizon());
+            let (id, is_partial) = (context.generate_random(), partial_horizon.is_some());
+            let horizon = partial_horizon.unwrap_or(table.get_start_horizon()).max(table.get_eviction_horizon());
             Snapshot { id, records, horizon, is_partial, request_time: now, is_complete: false }
         });
         let start_index = if request.position.snapshot_id == snapshot.id { request.position.index } else { 0 };

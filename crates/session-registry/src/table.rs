@@ -37,8 +37,8 @@ pub fn compute_age(now: Instant, horizon: Horizon) -> Duration {
 
 struct Claim {
     record: ClaimRecord,
-    /// The table's horizon when it added the session. Later evictions have not affected it.
-    horizon: Horizon,
+    /// The table's eviction horizon when it added the session. Later evictions have not affected it.
+    eviction_horizon: Horizon,
     /// The front's worker to which this store has last granted a lease.
     holder: Option<Address>,
 }
@@ -57,6 +57,8 @@ pub struct SessionTable {
     notices: Generations<SessionKey, Notice>,
     /// The table has received or copied every request from this time on.
     start_horizon: Horizon,
+    /// The table is older than the copies that it imports, whose records may be newer than its own generations.
+    is_reused: bool,
 }
 
 fn count_splits(record: &ClaimRecord) -> u8 {
@@ -116,13 +118,21 @@ impl Claim {
 
 impl SessionTable {
     pub fn new(region: RegionId, start_horizon: Horizon, now: Instant) -> Self {
-        Self { region, claims: Generations::new(now), notices: Generations::new(now), start_horizon }
+        Self { region, claims: Generations::new(now), notices: Generations::new(now), start_horizon, is_reused: false }
     }
 
-    /// Returns the time from which the table has lost no claim.
-    pub fn get_horizon(&self) -> Horizon {
-        let eviction_horizon = self.claims.get_eviction_horizon();
-        eviction_horizon.map_or(self.start_horizon, |time| compute_horizon(time, Duration::ZERO))
+    pub fn get_start_horizon(&self) -> Horizon {
+        self.start_horizon
+    }
+
+    /// Returns the time from which the table has evicted no claim.
+    pub fn get_eviction_horizon(&self) -> Horizon {
+        self.claims.get_eviction_horizon().map_or(Horizon::MIN, |time| compute_horizon(time, Duration::ZERO))
+    }
+
+    /// Records that the table may lack claims from before `now`, until copies extend its coverage again.
+    pub fn reset_coverage(&mut self, now: Instant) {
+        (self.start_horizon, self.is_reused) = (compute_horizon(now, Duration::ZERO), true);
     }
 
     /// Records that the imported copies together lack no claim from `horizon` on.
@@ -144,8 +154,9 @@ impl SessionTable {
         now: Instant,
     ) -> SessionResult {
         let last_region = self.update_notice(request, origin, now);
-        let (session, record, table_horizon) = (request.id.session, build_record(request), self.get_horizon());
-        let create_claim = || Claim { record, horizon: table_horizon, holder: None };
+        let (session, record, eviction_horizon) =
+            (request.id.session, build_record(request), self.get_eviction_horizon());
+        let create_claim = || Claim { record, eviction_horizon, holder: None };
         let claim = match request.action {
             SessionAction::Verify => self.claims.use_entry(session),
             SessionAction::FindCommit => self.claims.peek_entry(session),
@@ -156,7 +167,7 @@ impl SessionTable {
             SessionAction::Abort if origin != self.region => self.claims.use_entry(session),
             _ => Some(self.claims.use_or_insert_entry(session, create_claim)),
         };
-        let (mut status, mut split_count, mut horizon) = (ClaimStatus::Missing, 0, table_horizon);
+        let (mut status, mut split_count, mut horizon) = (ClaimStatus::Missing, 0, eviction_horizon);
         if let Some(claim) = claim {
             let previous = claim.record;
             match request.action {
@@ -170,7 +181,7 @@ impl SessionTable {
                 "a request has changed the owner of a txnNumber or undone its abort: previous={previous:?} new={:?}",
                 claim.record
             );
-            (status, horizon) = (claim.get_status(request), claim.horizon.min(table_horizon));
+            (status, horizon) = (claim.get_status(request), claim.eviction_horizon);
             split_count = if claim.record.number == record.number { count_splits(&claim.record) } else { 0 };
             if status == ClaimStatus::Granted
                 && matches!(request.action, SessionAction::Claim { .. } | SessionAction::Verify)
@@ -178,7 +189,7 @@ impl SessionTable {
                 claim.holder = Some(sender);
             }
         }
-        let coverage_ms = compute_age(now, horizon).as_millis().try_into().unwrap_or(u32::MAX);
+        let coverage_ms = compute_age(now, horizon.max(self.start_horizon)).as_millis().try_into().unwrap_or(u32::MAX);
         SessionResult {
             token: request.token.unwrap_or(0),
             partition: None,
@@ -231,8 +242,13 @@ impl SessionTable {
     pub fn import_record(&mut self, session: SessionKey, record: CopiedRecord, now: Instant) {
         match record {
             CopiedRecord::Claim(record) => {
-                let claim = Claim { record, horizon: self.get_horizon(), holder: None };
-                self.claims.peek_or_import_entry(session, claim).merge_record(record);
+                let claim = Claim { record, eviction_horizon: self.get_eviction_horizon(), holder: None };
+                let previous = self.claims.peek_entry(session).map(|claim| claim.record);
+                let claim = self.claims.peek_or_import_entry(session, claim);
+                claim.merge_record(record);
+                if self.is_reused && previous != Some(claim.record) {
+                    self.claims.use_entry(session);
+                }
             }
             CopiedRecord::Notice { number, region, remaining_validity } => {
                 let notice = Notice { number, region, valid_until: now + remaining_validity };

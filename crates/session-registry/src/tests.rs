@@ -8,16 +8,22 @@ use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::{ConnectionId, Environment};
 use std::collections::VecDeque;
 
-const REGION: RegionId = RegionId(1);
+pub const REGION: RegionId = RegionId(1);
 const OTHER_REGION: RegionId = RegionId(2);
 const CLAIM: SessionAction = SessionAction::Claim { tracks_region: true };
-const FRONT: Address = Address { node: NodeId(99), worker: 0 };
+pub const FRONT: Address = Address { node: NodeId(99), worker: 0 };
 
-struct Network {
-    now: Instant,
-    address: Address,
+pub struct Network {
+    pub now: Instant,
+    pub address: Address,
     last_random: u64,
-    messages: VecDeque<(Address, Address, Message)>,
+    pub messages: VecDeque<(Address, Address, Message)>,
+}
+
+impl Network {
+    pub fn new() -> Self {
+        Self { now: Instant::default(), address: FRONT, last_random: 0, messages: VecDeque::new() }
+    }
 }
 
 impl Environment for Network {
@@ -62,11 +68,11 @@ struct Region {
 }
 
 /// Returns a key whose partition has `index`, if that exists.
-fn build_key(index: u32, serial: u64) -> SessionKey {
+pub fn build_key(index: u32, serial: u64) -> SessionKey {
     SessionKey((u128::from(index) << 96 | u128::from(serial)).to_le_bytes())
 }
 
-fn build_request(session: SessionKey, number: u64, front: u32, action: SessionAction) -> SessionRequest {
+pub fn build_request(session: SessionKey, number: u64, front: u32, action: SessionAction) -> SessionRequest {
     SessionRequest {
         token: Some(1),
         id: TransactionId { session, number },
@@ -78,8 +84,7 @@ fn build_request(session: SessionKey, number: u64, front: u32, action: SessionAc
 impl Region {
     /// The directory has run on the stores 0 to 2 for 100 s.
     fn new() -> Self {
-        let network = Network { now: Instant::default(), address: FRONT, last_random: 0, messages: VecDeque::new() };
-        let mut region = Self { network, map: RegionMap::default(), registries: BTreeMap::new() };
+        let mut region = Self { network: Network::new(), map: RegionMap::default(), registries: BTreeMap::new() };
         (0..6).for_each(|store| region.restart_store(store));
         region.set_voters(0, &[0, 1, 2]);
         region.advance_time(100);
@@ -175,7 +180,7 @@ fn grant_each_number_to_one_owner() {
 fn spread_the_sessions_over_all_shards() {
     let mut region = Region::new();
     [1, 2, 3, 4, 6].into_iter().for_each(|index| region.set_voters(index, &[3, 4, 5]));
-    let map = PartitionMap::new(&region.map);
+    let map = PartitionMap::default().build_successor(&region.map);
     let indexes = (0..10).map(|bits| map.find_partition(build_key(bits, 0)).unwrap().shard.index);
     assert_eq!(Vec::from_iter(indexes), [0, 1, 2, 3, 4, 1, 6, 3, 0, 1]);
 }
@@ -247,7 +252,7 @@ fn copy_the_claims_after_a_restart_a_replacement_and_a_split() {
                 region.registries.retain(|node, _| ![NodeId(0), NodeId(1)].contains(node));
             }
             apply_change(&mut region);
-            region.advance_time(1);
+            [0, 1].into_iter().for_each(|duration_s| region.advance_time(duration_s));
             let competitors = claims.iter().map(|claim| build_request(claim.id.session, 1, 2, CLAIM)).collect();
             let batch = region.send_batch(store, REGION, 1, competitors);
             let expected = if is_source_down { (Granted, 1000) } else { (Conflict, 101_000) };
@@ -258,7 +263,7 @@ fn copy_the_claims_after_a_restart_a_replacement_and_a_split() {
                     "store={store}"
                 );
             }
-            assert_eq!(batch.map_delta.is_some(), region.map.version > 1);
+            assert_eq!(batch.map_delta.unwrap().changes.version, region.map.version);
         }
     }
 }
@@ -313,15 +318,18 @@ fn copy_only_the_sessions_of_a_new_partition() {
     );
 }
 
+pub fn build_store_entry() -> Versioned<StoreRecord> {
+    let [name, region, zone, peer_address] = <[String; 4]>::default();
+    let node = NodeDescriptor { name, role: NodeRole::Store, region, zone, peer_address };
+    Versioned { version: 1, record: StoreRecord { node, is_decommissioned: false } }
+}
+
 /// The map lists the stores 0 to 7, which all run.
 fn build_region_with_eight_stores() -> Region {
     hearthdb_base::cluster_version::set_thread_version(hearthdb_base::cluster_version::SUPPORTED_VERSIONS.max);
     let mut region = Region::new();
     (6..8).for_each(|store| region.restart_store(store));
-    let [name, region_name, zone, peer_address] = <[String; 4]>::default();
-    let node = NodeDescriptor { name, role: NodeRole::Store, region: region_name, zone, peer_address };
-    let entry = Versioned { version: 1, record: StoreRecord { node, is_decommissioned: false } };
-    region.map.stores = (0..8).map(|store| (NodeId(store), entry.clone())).collect();
+    region.map.stores = (0..8).map(|store| (NodeId(store), build_store_entry())).collect();
     region.advance_time(0);
     region
 }
@@ -356,10 +364,11 @@ fn copy_an_abort_of_a_skipped_map_or_limit_the_coverage() {
         region.advance_time(1);
         let (abort, abort_time) = (build_request(build_key(0, 0), 1, 2, SessionAction::Abort), region.network.now);
         (6..8).for_each(|store| assert_eq!(region.send_request(store, abort).partition, Some(0)));
+        let paused_voter = region.registries.remove_entry(&NodeId(0));
         region.set_voters(0, &[0, 1, 2]);
         apply_fault(&mut region);
         region.advance_time(1);
-        region.registries.extend(paused_registries);
+        region.registries.extend(paused_registries.into_iter().chain(paused_voter));
         region.set_voters(0, &[0, 1, 3, 4, 5]);
         for _ in 0..6 {
             let result = region.send_request(5, build_request(abort.id.session, 1, 1, SessionAction::Verify));

@@ -48,8 +48,8 @@ pub struct Round {
     pub is_required: bool,
     pub start_time: Instant,
     pub resend_time: Instant,
-    /// The stores that count, each with its `SessionResult::partition`.
-    responders: SmallVec<[(NodeId, Option<u32>); 3]>,
+    /// The stores that count, each with its `SessionResult::partition` and the version of its map.
+    responders: SmallVec<[(NodeId, Option<u32>, u64); 3]>,
     incomplete_responders: Vec<NodeId>,
     /// The voters whose last response may still change, as `RECOVERY_TIMEOUT` describes.
     recovering_voters: Vec<NodeId>,
@@ -72,12 +72,16 @@ impl Round {
         }
     }
 
+    /// A voter whose map has former voters has not copied their records, so it does not count.
     pub fn has_vote(&self, node: NodeId, partition: &Partition) -> bool {
-        self.responders.contains(&(node, Some(partition.shard.index)))
+        self.responders.iter().any(|&(responder, index, map_version)| {
+            (responder, index) == (node, Some(partition.shard.index)) && map_version >= partition.voters_version
+        })
     }
 
-    pub fn has_incomplete_responder(&self) -> bool {
-        !self.incomplete_responders.is_empty()
+    /// A store outside `partition` has no records, so its response shows nothing about those of the voters.
+    pub fn has_incomplete_responder(&self, partition: Option<&Partition>) -> bool {
+        self.incomplete_responders.iter().any(|node| partition.is_none_or(|partition| partition.voters.contains(node)))
     }
 
     /// Returns the age at which a round with an incomplete responder fails.
@@ -184,6 +188,7 @@ impl Registration {
     pub fn record_result(
         &mut self,
         (region, node): (RegionId, NodeId),
+        map_version: u64,
         partition: Option<&Partition>,
         result: &SessionResult,
         now: Instant,
@@ -203,12 +208,14 @@ impl Registration {
         if round.state != RoundState::Running {
             return;
         }
-        round.responders.retain(|(responder, _)| *responder != node);
+        round.responders.retain(|(responder, ..)| *responder != node);
         round.incomplete_responders.retain(|responder| *responder != node);
         round.recovering_voters.retain(|voter| *voter != node);
         if partition.is_some_and(|partition| {
             partition.voters.contains(&node)
-                && (result.is_recovering || result.partition != Some(partition.shard.index))
+                && (result.is_recovering
+                    || result.partition != Some(partition.shard.index)
+                    || map_version < partition.voters_version)
         }) {
             round.recovering_voters.push(node);
         }
@@ -223,7 +230,7 @@ impl Registration {
             round.incomplete_responders.push(node);
         } else if coverage >= LEASE_EXPIRY_DELAY {
             // With this `coverage`, every lease of the store's previous process has expired, so the store counts.
-            round.responders.push((node, result.partition));
+            round.responders.push((node, result.partition, map_version));
         }
         if partition.is_some_and(|partition| is_majority(&partition.voters, |node| round.has_vote(node, partition))) {
             (round.state, self.last_confirmation_time) = (RoundState::Confirmed, now);

@@ -76,7 +76,7 @@ fn update_partition_map<'a>(
 ) -> &'a PartitionMap {
     let map = maps.entry(region).or_default();
     if let Some(region_map) = router.get_region_map(region).filter(|source| source.version != map.get_version()) {
-        *map = PartitionMap::new(region_map);
+        *map = map.build_successor(region_map);
     }
     map
 }
@@ -123,7 +123,9 @@ impl Outbox {
                 && (!is_local || (home.is_some() && !router.may_region_be_restarting(region)));
             round.state = if !round.is_required && (is_unreachable || age >= ROUND_TIMEOUT) {
                 RoundState::Skipped
-            } else if round.has_incomplete_responder() && (age >= round.get_incomplete_timeout() || now >= deadline) {
+            } else if round.has_incomplete_responder(partition)
+                && (age >= round.get_incomplete_timeout() || now >= deadline)
+            {
                 RoundState::Failed(RegistryError::Incomplete)
             } else if is_unreachable || now >= deadline {
                 RoundState::Failed(RegistryError::Unresponsive)
@@ -270,6 +272,8 @@ impl RegistryClient {
         now: Instant,
     ) {
         let known_version = update_partition_map(&mut self.outbox.maps, router, region).get_version();
+        // A store of release 0.4.0 does not name the version of an older map.
+        let map_version = map_delta.as_ref().map_or(u64::MAX, |delta| delta.changes.version);
         map_delta.into_iter().for_each(|delta| router.update_region_map(context, region, *delta));
         let has_new_map = update_partition_map(&mut self.outbox.maps, router, region).get_version() != known_version;
         let own_region = self.outbox.own_region;
@@ -291,7 +295,7 @@ impl RegistryClient {
             }
             let partition =
                 update_partition_map(&mut self.outbox.maps, router, region).find_partition(registration.id.session);
-            registration.record_result((region, node), partition, &result, now);
+            registration.record_result((region, node), map_version, partition, &result, now);
             if registration.action == (SessionAction::Claim { tracks_region: true }) {
                 registration.is_new_in_region |= region == own_region && result.last_region != Some(own_region);
                 result.last_region.into_iter().for_each(|region| registration.add_region(region, false, now));

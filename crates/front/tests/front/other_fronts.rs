@@ -371,6 +371,7 @@ fn start_fronts_after_notice_loss() -> [(Fixture, ConnectionId); 2] {
     open_transaction(&mut front, connection, 1);
     commit_transaction(&mut front, connection, 1);
     front.restart_stores(&["remote"]);
+    front.registries.borrow_mut().tick_stores(&[]);
     let mut remote_front = front.start_remote_front();
     remote_front.advance_time(3000);
     let remote_connection = remote_front.connect_driver("nodejs");

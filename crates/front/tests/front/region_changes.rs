@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use bson::doc;
-use hearthdb_protocol::data::DataResponse;
+use hearthdb_protocol::data::{DataOperation, DataResponse};
 use hearthdb_protocol::worker::ConnectionId;
 
 const STORE_NAMES: [&str; 6] = ["local", "second", "third", "fourth", "fifth", "sixth"];
@@ -116,7 +116,9 @@ fn await_the_map_that_lists_a_new_voter_only_during_a_change() {
 
 #[test]
 fn learn_the_new_voters_from_a_survivor_that_has_responded() {
-    let (mut front, connection) = start_open_transaction();
+    let (mut front, _) = start_open_transaction();
+    // The survivor lacks the earlier claims, which only a driver with concurrent first statements needs.
+    let connection = front.connect_driver("PyMongo");
     front.unreachable_nodes.extend(&STORE_NAMES[1..]);
     front.send_command(connection, begin_transaction(build_insert(), 2));
     front.respond_to_call(build_open(true));
@@ -151,6 +153,45 @@ fn never_commit_after_an_abort_that_only_the_former_voters_have_received() {
     advance_stores(&mut front, 2500, &STORE_NAMES[..2]);
     let reply = await_reply(&mut [&mut front], connection, DataResponse::Committed);
     assert_failure(&reply, 251, &["TransientTransactionError"]);
+}
+
+/// The first two stores miss the abort, and are a majority after the removal. They adopt that map before the commit, or never.
+#[test]
+fn never_commit_after_the_removal_of_the_voters_that_have_an_abort() {
+    for has_outdated_voters in [false, true] {
+        let mut front = Fixture::start_with_stores(&STORE_NAMES[1..5]);
+        let connection = front.connect_driver("nodejs");
+        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
+        let mut other_front = front.start_other_front();
+        let other_connection = other_front.connect_user("alice");
+        other_front.unreachable_nodes.extend(&STORE_NAMES[..2]);
+        other_front.send_command(other_connection, continue_transaction(build_insert(), 1));
+        let reply = await_reply(&mut [&mut other_front, &mut front], other_connection, build_open(true));
+        assert_failure(&reply, 251, &["TransientTransactionError"]);
+
+        if has_outdated_voters {
+            STORE_NAMES[..2].iter().for_each(|name| front.registries.borrow_mut().freeze_map(name));
+        }
+        set_voters(&front, 0, &STORE_NAMES[..3], &[]);
+        let session = doc! { "lsid": { "id": bson::Uuid::from_bytes([1; 16]) } };
+        let map_connection = front.connect_driver("nodejs");
+        front.send_command(map_connection, add_fields(begin_transaction(build_find(), 1), session));
+        front.respond_to_call(build_open(false));
+        front.unreachable_nodes.extend(&STORE_NAMES[2..5]);
+        front.send_command(connection, build_commit(1));
+        front.advance_time(5000);
+        assert!(front.store_calls.iter().all(|call| !matches!(call.operation, DataOperation::Commit { .. })));
+    }
+}
+
+#[test]
+fn await_stalled_voters_although_another_store_lacks_the_claim() {
+    let (mut front, connection) = start_open_transaction();
+    front.unreachable_nodes.extend(&STORE_NAMES[..3]);
+    front.send_command(connection, build_commit(1));
+    front.advance_time(1100);
+    front.unreachable_nodes.clear();
+    assert_success(&await_reply(&mut [&mut front], connection, DataResponse::Committed));
 }
 
 #[test]

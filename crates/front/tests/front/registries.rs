@@ -18,6 +18,8 @@ pub struct Registries {
     /// Each region has only its directory, whose voters are all of its stores.
     pub maps: BTreeMap<RegionId, RegionMap>,
     stores: BTreeMap<NodeId, (RegionId, SessionRegistry)>,
+    /// The maps of the stores that adopt no newer one.
+    frozen_maps: BTreeMap<NodeId, RegionMap>,
     context: MockContext,
     /// The messages for each front, with their senders.
     pub mailboxes: BTreeMap<Address, VecDeque<(Address, Message)>>,
@@ -40,12 +42,21 @@ impl Registries {
             let shards = [(ShardId::for_directory(region.id), Versioned { version: 1, record })].into();
             maps.insert(region.id, RegionMap { version: 1, shards, ..RegionMap::default() });
         }
-        Self { maps, stores, context: MockContext::new(0), mailboxes: BTreeMap::new(), received_batches: Vec::new() }
+        let (context, mailboxes, received_batches) = (MockContext::new(0), BTreeMap::new(), Vec::new());
+        let mut registries = Self { maps, stores, frozen_maps: BTreeMap::new(), context, mailboxes, received_batches };
+        // A store's coverage starts with its first map.
+        registries.tick_stores(&[]);
+        registries
     }
 
     pub fn restart_store(&mut self, name: &str) {
         let (region, registry) = self.stores.get_mut(&NodeId::from_name(name)).unwrap();
         *registry = SessionRegistry::new(*region, Duration::ZERO, false, self.context.now);
+    }
+
+    pub fn freeze_map(&mut self, name: &str) {
+        let node = NodeId::from_name(name);
+        self.frozen_maps.insert(node, self.maps[&self.stores[&node].0].clone());
     }
 
     /// Publishes a map in which the local shard `index` has `voter_names`. Without voters, the first three
@@ -76,7 +87,7 @@ impl Registries {
         for (node, (region, registry)) in &mut self.stores {
             let from = Address { node: *node, worker: 0 };
             self.context.address = from;
-            registry.handle_tick(&mut self.context, &self.maps[region]);
+            registry.handle_tick(&mut self.context, self.frozen_maps.get(node).unwrap_or(&self.maps[region]));
             queue.extend(self.context.messages.drain(..).map(|(to, message)| (from, to, message)));
         }
         self.deliver_queue(queue, unreachable_nodes);
@@ -115,7 +126,8 @@ impl Registries {
                         self.received_batches.push((from, to, batch.clone()));
                     }
                     self.context.address = to;
-                    registry.handle_message(&mut self.context, &self.maps[region], from, message);
+                    let map = self.frozen_maps.get(&to.node).unwrap_or(&self.maps[region]);
+                    registry.handle_message(&mut self.context, map, from, message);
                     queue.extend(self.context.messages.drain(..).map(|(recipient, message)| (to, recipient, message)));
                 }
                 (_, message) => self.mailboxes.entry(to).or_default().push_back((from, message)),
