@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 const STORE_COUNT: usize = 7;
-const SEED_COUNT: u64 = 300;
+const SEED_COUNT: u64 = 1000;
 const STEP_COUNT: usize = 120;
 /// A front counts no store with less coverage.
 const MIN_COVERAGE_MS: u32 = 275;
@@ -127,10 +127,10 @@ impl Model {
         self.maps.push((map, membership_index));
     }
 
-    /// Gives each connected store the newest map with `probability`.
-    fn distribute_map(&mut self, probability: f64) {
+    /// Gives each connected store the newest map with the result of `get_probability`.
+    fn distribute_map(&mut self, get_probability: impl Fn(NodeId) -> f64) {
         for (index, store) in self.stores.iter_mut().enumerate() {
-            if store.is_connected && self.random.random_bool(probability) {
+            if store.is_connected && self.random.random_bool(get_probability(NodeId(index as u64))) {
                 self.history.push(format!("confirm_map store={index}"));
                 store.map_index = self.maps.len() - 1;
                 self.network.address.node = NodeId(index as u64);
@@ -243,7 +243,8 @@ impl Model {
     fn run_step(&mut self, has_faults: bool) {
         let (store_index, shard_index) = (self.random.random_range(0..STORE_COUNT), self.get_membership().shard_index);
         match self.random.random_range(0..100) {
-            0..10 => self.change_voters(shard_index),
+            0..5 => self.change_voters(shard_index),
+            5..10 => self.advance_time(1, 0.0),
             10 => self.change_voters(CHILD_INDEX),
             11 => self.change_voters(0),
             12 => self.start_placement_term(),
@@ -254,9 +255,17 @@ impl Model {
                 self.history
                     .push(format!("store={store_index} is_connected={}", self.stores[store_index].is_connected));
             }
-            25..35 => self.distribute_map(1.0),
-            35..50 => self.distribute_map(0.5),
-            50..75 => self.register_aborts(),
+            25..35 => self.distribute_map(|_| 1.0),
+            35..45 => self.distribute_map(|_| 0.5),
+            // The voters that miss this map can skip a membership that has confirmed an abort.
+            45..60 => {
+                let former_voters = self.get_membership().voters.clone();
+                self.change_voters(shard_index);
+                self.distribute_map(|node| if former_voters.contains(&node) { 0.4 } else { 1.0 });
+                self.advance_time(300, 0.0);
+                self.register_aborts();
+            }
+            60..75 => self.register_aborts(),
             _ => {
                 let duration_ms = *[1, 100, 100, 300, 300, 1000, 3000].choose(&mut self.random).unwrap();
                 let delay_probability = *[0.0, 0.0, 0.3].choose(&mut self.random).unwrap();
@@ -287,7 +296,7 @@ fn keep_the_coverage_through_changes_of_voters() {
         for _ in 0..10 {
             model.register_aborts();
             model.change_voters(0);
-            model.distribute_map(1.0);
+            model.distribute_map(|_| 1.0);
             (0..2).for_each(|_| model.advance_time(100, 0.0));
             assert_eq!(model.check_aborts(seed), model.aborts.len(), "seed={seed}\n{}", model.history.join("\n"));
         }

@@ -269,6 +269,16 @@ fn copy_the_claims_after_a_restart_a_replacement_and_a_split() {
 }
 
 #[test]
+fn keep_a_copied_abort_beyond_the_next_expiry_of_a_remaining_voter() {
+    let mut region = Region::new();
+    let abort = build_request(build_key(0, 0), 1, 1, SessionAction::Abort);
+    [1, 2].into_iter().for_each(|store| assert_eq!(region.send_request(store, abort).status, Granted));
+    region.set_voters(0, &[0, 1]);
+    region.advance_time(25);
+    assert_eq!(region.send_request(0, SessionRequest { action: CLAIM, ..abort }).status, Conflict);
+}
+
+#[test]
 fn name_the_region_that_has_last_used_a_session() {
     let mut region = Region::new();
     let complete = SessionAction::Notify { is_complete: true };
