@@ -191,12 +191,12 @@ fn never_commit_through_former_voters_that_are_cut_off_from_the_new_map() {
     let mut front = Fixture::start_with_stores(&STORE_NAMES[1..5]);
     let connection = front.connect_driver("nodejs");
     assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
-    STORE_NAMES[2..5].iter().for_each(|name| front.registries.borrow_mut().freeze_map(name));
-    front.unreachable_nodes.extend(&STORE_NAMES[..2]);
-    set_voters(&front, 0, &STORE_NAMES[..3], &STORE_NAMES[2..5]);
+    STORE_NAMES[..3].iter().for_each(|name| front.registries.borrow_mut().freeze_map(name));
+    front.unreachable_nodes.extend(&STORE_NAMES[3..5]);
+    set_voters(&front, 0, &STORE_NAMES[2..5], &STORE_NAMES[..3]);
     let mut other_front = front.start_other_front();
     let other_connection = other_front.connect_user("alice");
-    other_front.unreachable_nodes = STORE_NAMES[2..5].to_vec();
+    other_front.unreachable_nodes = STORE_NAMES[..3].to_vec();
     other_front.send_command(other_connection, continue_transaction(build_insert(), 1));
     let reply = await_reply(&mut [&mut other_front, &mut front], other_connection, build_open(true));
     assert!(!reply.get_str("errmsg").unwrap().contains("have not registered"), "{reply}");
@@ -209,8 +209,11 @@ fn never_commit_through_former_voters_that_are_cut_off_from_the_new_map() {
 #[test]
 fn await_stalled_voters_although_another_store_lacks_the_claim() {
     let (mut front, connection) = start_open_transaction();
+    // Unlike the first claim, this one goes only to the voters.
+    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 2), build_open(true)));
+    front.advance_time(LEASE_EXPIRY_MS);
     front.unreachable_nodes.extend(&STORE_NAMES[..3]);
-    front.send_command(connection, build_commit(1));
+    front.send_command(connection, build_commit(2));
     front.advance_time(1100);
     front.unreachable_nodes.clear();
     assert_success(&await_reply(&mut [&mut front], connection, DataResponse::Committed));
