@@ -21,13 +21,13 @@
 - **Cost.** One copy request per store in that case. `SubtreeCopyRequest`, which only cluster version 5 sends, has another field.
   The 251 remains below that version, and while any store of the map is down, also a decommissioned one.
 
-## What remains
+The [copies at every change of voters](abort-lost-with-removed-voters.md) have since replaced this rule.
 
-- After the fix, 3 of 200 runs without the trace and 0 of 192 with it failed at 16 in parallel. At 24 in parallel, 2 of 200 failed.
-  No traced recovery ended with a short coverage. In both traced failures no majority of the voters had counted within `ROUND_TIMEOUT`,
-  and the only incomplete responder was a store outside the partition, which answers the broadcast with `Missing`. The trace does not
-  show whether the voters stalled or new epochs discarded their responses. Ignoring that store would add about 0.5 s and turn the 251
-  into an unavailability error, and was not tried.
-- A voter that stays in a shrinking membership copies nothing, nor does one that leaves and returns between two of its own maps. In a
-  scripted test that shrank three voters to one, later voters had full coverage without an abort that only the other two had held.
-  By reading, the rule for consecutive maps causes that, which this fix does not change. It was not reproduced on a cluster.
+## A store outside the partition failed the round
+
+- **Symptom.** After the first fix, 3 of 200 runs failed at 16 in parallel, and 2 of 200 at 24. In both traced failures no majority of the
+  voters had counted within `ROUND_TIMEOUT`.
+- **Cause.** A store outside the partition answers the broadcast with `Missing`, which made the round `Incomplete`: error 251.
+- **Fix.** Only a current voter's response makes a round incomplete.
+- **Test.** `await_stalled_voters_although_another_store_lacks_the_claim`.
+- **Cost.** If the voters stay unresponsive, the error is 133 and comes about 0.4 s later.

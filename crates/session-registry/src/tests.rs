@@ -389,3 +389,21 @@ fn copy_an_abort_of_a_skipped_map_or_limit_the_coverage() {
         }
     }
 }
+
+/// A network partition separates the stores 2 to 4 from the map that removes two of them.
+#[test]
+#[should_panic(expected = "known issue")]
+fn count_no_former_majority_after_the_new_one_has_an_abort() {
+    let mut region = Region::new();
+    region.set_voters(0, &[0, 1, 2, 3, 4]);
+    region.advance_time(10);
+    let (former_map, former_registries) = (region.map.clone(), region.registries.split_off(&NodeId(2)));
+    region.set_voters(0, &[0, 1, 2]);
+    region.advance_time(1);
+    let abort = build_request(build_key(0, 0), 1, 2, SessionAction::Abort);
+    let is_registered = (0..2).all(|store| region.send_request(store, abort).coverage_ms >= 1000);
+    (region.map, region.registries) = (former_map, former_registries);
+    let mut results = (2..5).map(|store| region.send_request(store, build_request(abort.id.session, 1, 1, CLAIM)));
+    let is_granted = results.all(|result| result.status == Granted && result.coverage_ms >= 1000);
+    assert!(!(is_registered && is_granted), "known issue: the former voters grant the claim of an aborted transaction");
+}

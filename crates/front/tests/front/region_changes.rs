@@ -184,28 +184,6 @@ fn never_commit_after_the_removal_of_the_voters_that_have_an_abort() {
     }
 }
 
-/// An open bug: the first front and three of five voters never learn of the removal, and the other two count without them.
-#[test]
-#[should_panic(expected = "a transaction with a failed statement commits")]
-fn never_commit_through_former_voters_that_are_cut_off_from_the_new_map() {
-    let mut front = Fixture::start_with_stores(&STORE_NAMES[1..5]);
-    let connection = front.connect_driver("nodejs");
-    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
-    STORE_NAMES[..3].iter().for_each(|name| front.registries.borrow_mut().freeze_map(name));
-    front.unreachable_nodes.extend(&STORE_NAMES[3..5]);
-    set_voters(&front, 0, &STORE_NAMES[2..5], &STORE_NAMES[..3]);
-    let mut other_front = front.start_other_front();
-    let other_connection = other_front.connect_user("alice");
-    other_front.unreachable_nodes = STORE_NAMES[..3].to_vec();
-    other_front.send_command(other_connection, continue_transaction(build_insert(), 1));
-    let reply = await_reply(&mut [&mut other_front, &mut front], other_connection, build_open(true));
-    assert!(!reply.get_str("errmsg").unwrap().contains("have not registered"), "{reply}");
-
-    front.send_command(connection, build_commit(1));
-    let reply = await_reply(&mut [&mut front], connection, DataResponse::Committed);
-    assert!(reply.contains_key("code"), "a transaction with a failed statement commits");
-}
-
 #[test]
 fn await_stalled_voters_although_another_store_lacks_the_claim() {
     let (mut front, connection) = start_open_transaction();
