@@ -50,6 +50,7 @@ records needs a weaker invariant, about every half of the voters.
 | `test_abort_outlasts_the_decommission_of_two_of_five_stores` | The fix |
 | `keep_each_abort_or_limit_the_coverage`, a seeded model that passed 40,000 seeds | The copy of a remaining voter, and five further rules that were removed one at a time |
 | `keep_the_coverage_through_changes_of_voters` | The copy of a remaining voter |
+| `keep_the_coverage_through_changes_of_voters_during_a_stall` | Copies that outlast a stall of 2 s, as on saturated CPUs |
 | `never_commit_after_the_removal_of_the_voters_that_have_an_abort` | The front's check of the version |
 
 No test fails without the restart of a split whose parent changes, or without the two rules for a former partition after a skipped map.

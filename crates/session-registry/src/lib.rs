@@ -392,8 +392,7 @@ impl SessionRegistry {
         let cause = if change.may_have_changed_voters(partition) {
             let history = PartialHistory { horizon: table.get_start_horizon(), is_promotion: false };
             table.reset_coverage(now);
-            let recovery = recovery.filter(|recovery| recovery.is_progressing(now));
-            let needs_full_copy = recovery.is_some();
+            let needs_full_copy = recovery.as_ref().is_some_and(|recovery| recovery.is_progressing(now));
             let running = recovery.and_then(Recovery::into_reconfiguration);
             match self.is_map_stored {
                 true => RecoveryCause::Restart,

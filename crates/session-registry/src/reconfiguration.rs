@@ -69,7 +69,8 @@ impl Reconfiguration {
         let find_node_horizon =
             |node: &NodeId| if *node == own_node { Some(own_horizon) } else { find_copy(*node).map(|copy| copy.0) };
         let copies = self.former_memberships.iter().flatten().filter_map(|node| find_copy(*node));
-        let mut horizon = copies.filter(|(_, is_partial)| !is_partial).fold(self.history.horizon, |a, b| a.min(b.0));
+        let full_horizons = copies.filter(|(_, is_partial)| !is_partial).map(|(horizon, _)| horizon);
+        let mut horizon = full_horizons.chain((!self.history.is_promotion).then_some(self.history.horizon)).min()?;
         for membership in &self.former_memberships {
             let horizons = membership.iter().filter_map(find_node_horizon);
             horizon = horizon.max(find_common_horizon(horizons, membership.len() / 2 + 1)?);

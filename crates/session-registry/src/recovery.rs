@@ -21,10 +21,10 @@ use std::time::Duration;
 /// The interval grows by this much per `RECOVERIES_PER_RESEND_INTERVAL`, so that resends do not outrun their source.
 const RESEND_INTERVAL: Duration = Duration::from_millis(90);
 const RECOVERIES_PER_RESEND_INTERVAL: usize = 512;
-/// After this long without a page, a recovery no longer delays the store's readiness or other stores' copies.
+/// After this long without a page, a recovery no longer delays the store's readiness, nor a split other stores' copies.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without a page, a reconfiguration ends, because its missing sources may never return.
-const RECONFIGURATION_TIMEOUT: Duration = Duration::from_secs(30);
+const RECONFIGURATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// No front requires more coverage for a first statement, so a reconfiguration with this much awaits no further copy.
 const SUFFICIENT_COVERAGE: Duration = Duration::from_secs(62);
 /// A source discards a snapshot that was not requested for this long.
@@ -53,13 +53,16 @@ pub struct Recovery {
     cause: RecoveryCause,
     map_version: u64,
     imports: BTreeMap<(ShardId, NodeId), Import>,
+    /// The time at which the recovery has started.
+    start_horizon: Horizon,
     progress_time: Instant,
 }
 
 impl Recovery {
     pub fn new(context: &mut dyn Context, index: u32, cause: RecoveryCause, map_version: u64) -> Self {
         let (id, progress_time) = (context.generate_random(), context.get_time());
-        Self { id, index, cause, map_version, imports: BTreeMap::new(), progress_time }
+        let start_horizon = compute_horizon(progress_time, Duration::ZERO);
+        Self { id, index, cause, map_version, imports: BTreeMap::new(), start_horizon, progress_time }
     }
 
     pub fn get_id(&self) -> u64 {
@@ -90,12 +93,11 @@ impl Recovery {
 
     /// A copy of a voter lacks the partition's history until that voter has the records of its predecessors.
     pub fn defers_export(&self, accepts_partial_copy: bool, now: Instant) -> bool {
-        self.is_progressing(now)
-            && match self.cause {
-                RecoveryCause::Restart => false,
-                RecoveryCause::Split => true,
-                RecoveryCause::Reconfiguration(_) => !accepts_partial_copy,
-            }
+        match self.cause {
+            RecoveryCause::Restart => false,
+            RecoveryCause::Split => self.is_progressing(now),
+            RecoveryCause::Reconfiguration(_) => !accepts_partial_copy,
+        }
     }
 
     /// Requests the missing pages. The worker runs `recovery_count` recoveries. Returns whether the recovery has ended.
@@ -135,16 +137,18 @@ impl Recovery {
             reconfiguration.and_then(|change| change.find_horizon(own_node, &source.voters, find_copy));
         let horizon = majority_horizon.into_iter().chain(former_horizon).min();
         horizon.inspect(|horizon| table.extend_coverage(*horizon));
-        // The first sufficient copies can include a store that has just restarted, and lacks earlier claims.
-        let min_coverage = match self.cause {
-            RecoveryCause::Restart => return horizon.is_some() || nodes.is_empty(),
-            RecoveryCause::Split => PROGRESS_TIMEOUT,
-            RecoveryCause::Reconfiguration(_) => SUFFICIENT_COVERAGE,
-        };
         let lacks_copy = nodes.iter().any(|node| find_copy(*node).is_none());
-        match horizon {
-            Some(horizon) => horizon <= compute_horizon(now, min_coverage) || !(lacks_copy && self.is_progressing(now)),
-            None => reconfiguration.is_some() && (!lacks_copy || now - self.progress_time >= RECONFIGURATION_TIMEOUT),
+        // The first sufficient copies can include a store that has just restarted, and lacks earlier claims.
+        let awaits_copy = lacks_copy && self.is_progressing(now);
+        let is_final = |min_coverage| move |horizon| horizon <= compute_horizon(now, min_coverage) || !awaits_copy;
+        match self.cause {
+            RecoveryCause::Restart => horizon.is_some() || nodes.is_empty(),
+            RecoveryCause::Split => horizon.is_some_and(is_final(PROGRESS_TIMEOUT)),
+            RecoveryCause::Reconfiguration(_) => {
+                horizon.filter(|horizon| *horizon < self.start_horizon).is_some_and(is_final(SUFFICIENT_COVERAGE))
+                    || !lacks_copy
+                    || now - self.progress_time >= RECONFIGURATION_TIMEOUT
+            }
         }
     }
 

@@ -279,6 +279,24 @@ fn keep_a_copied_abort_beyond_the_next_expiry_of_a_remaining_voter() {
 }
 
 #[test]
+fn keep_the_coverage_through_changes_of_voters_during_a_stall() {
+    let mut region = build_region_with_eight_stores();
+    let claim = build_request(build_key(0, 0), 1, 1, CLAIM);
+    [1, 2].into_iter().for_each(|store| assert_eq!(region.send_request(store, claim).status, Granted));
+    let paused_registries = [1, 2].map(|store| region.registries.remove_entry(&NodeId(store)).unwrap());
+    for voters in [&[0, 1, 2, 3][..], &[0, 1, 3]] {
+        region.set_voters(0, voters);
+        region.advance_time(3);
+    }
+    region.registries.extend(paused_registries);
+    region.advance_time(1);
+    for store in [0, 1, 3] {
+        let result = region.send_request(store, SessionRequest { action: SessionAction::Verify, ..claim });
+        assert_eq!((result.status, result.coverage_ms), (Granted, 107_000), "store={store}");
+    }
+}
+
+#[test]
 fn name_the_region_that_has_last_used_a_session() {
     let mut region = Region::new();
     let complete = SessionAction::Notify { is_complete: true };
