@@ -7,8 +7,8 @@ use crate::table::reader::Reader;
 use crate::{EngineOptions, ReadMode};
 use hearthdb_base::file_system::File;
 use metrics::Counter;
-use quick_cache::sync::Cache;
-use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{Lifecycle, OptionsBuilder, UnitWeighter, Weighter};
 use rustc_hash::FxBuildHasher;
 use std::hash::Hash;
 use std::sync::Arc;
@@ -89,7 +89,12 @@ impl Resources {
             block_cache: BlockCache::new(sizes),
             heap_limit: HeapLimit::new(settings.heap_meter.clone(), settings.memory_budget_bytes, worker_count),
             retained: Arc::new(RetainedMemory::new(settings.retained_total.clone())),
-            open_files: build_cache(sizes.max_open_files, sizes.max_open_files, UnitWeighter),
+            open_files: build_cache(
+                sizes.max_open_files,
+                sizes.max_open_files,
+                UnitWeighter,
+                DefaultLifecycle::default(),
+            ),
             has_new_corruption: AtomicBool::new(false),
             has_revoked_segment: AtomicBool::new(false),
             written_bytes: metrics::counter!("hearthdb_storage_written_bytes_total"),
@@ -103,12 +108,13 @@ impl Resources {
 }
 
 /// Builds a cache whose evictions depend neither on the machine nor on a random seed.
-pub(crate) fn build_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
+pub(crate) fn build_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone, L: Lifecycle<K, V> + Clone>(
     item_count: usize,
     weight_capacity: usize,
     weighter: W,
-) -> Cache<K, V, W, FxBuildHasher> {
+    lifecycle: L,
+) -> Cache<K, V, W, FxBuildHasher, L> {
     let mut options = OptionsBuilder::new();
     options.shards(8).estimated_items_capacity(item_count).weight_capacity(weight_capacity as u64).hot_allocation(0.9);
-    Cache::with_options(options.build().expect("all options are set"), weighter, FxBuildHasher, Default::default())
+    Cache::with_options(options.build().expect("all options are set"), weighter, FxBuildHasher, lifecycle)
 }

@@ -7,8 +7,8 @@ use crate::ReadMode;
 use crate::error::{Result, StorageError};
 use crate::resources::{Sizes, build_cache};
 use metrics::Counter;
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{Lifecycle, Weighter};
 use rustc_hash::FxBuildHasher;
 use std::borrow::Cow;
 use std::ops::Range;
@@ -45,6 +45,20 @@ impl Weighter<BlockKey, Arc<Block>> for BlockWeighter {
     }
 }
 
+/// The weight of the cached blocks, and of those that are being inserted.
+#[derive(Clone, Default)]
+struct WeightCounter(Arc<AtomicU64>);
+
+impl Lifecycle<BlockKey, Arc<Block>> for WeightCounter {
+    type RequestState = <DefaultLifecycle<BlockKey, Arc<Block>> as Lifecycle<BlockKey, Arc<Block>>>::RequestState;
+
+    /// Also receives the blocks that an insert replaces or rejects.
+    fn on_evict(&self, state: &mut Self::RequestState, key: BlockKey, block: Arc<Block>) {
+        self.0.fetch_sub(BlockWeighter.weight(&key, &block), Ordering::Relaxed);
+        DefaultLifecycle::default().on_evict(state, key, block);
+    }
+}
+
 /// A table's direct reference to a block, and the total that counts its memory. A clone is empty.
 #[derive(Default)]
 pub(crate) struct PinnedBlock(OnceLock<(Arc<Block>, Arc<AtomicUsize>)>);
@@ -64,8 +78,10 @@ impl Drop for PinnedBlock {
 }
 
 pub(crate) struct BlockCache {
-    blocks: Cache<BlockKey, Arc<Block>, BlockWeighter, FxBuildHasher>,
-    /// That of `blocks`, which takes a lock for each of its shards to compute it.
+    blocks: Cache<BlockKey, Arc<Block>, BlockWeighter, FxBuildHasher, WeightCounter>,
+    /// `blocks` locks each of its shards to compute its weight or its capacity. A worker would then wait for any
+    /// preempted job thread that holds one of those locks.
+    weight: WeightCounter,
     capacity_bytes: AtomicU64,
     requested_blocks: RequestedBlocks,
     pinned_bytes: Arc<AtomicUsize>,
@@ -81,8 +97,10 @@ impl BlockCache {
     }
 
     pub fn new(sizes: Sizes) -> Self {
+        let (block_count, weight) = (sizes.max_cache_bytes / sizes.block_bytes, WeightCounter::default());
         Self {
-            blocks: build_cache(sizes.max_cache_bytes / sizes.block_bytes, sizes.max_cache_bytes, BlockWeighter),
+            blocks: build_cache(block_count, sizes.max_cache_bytes, BlockWeighter, weight.clone()),
+            weight,
             capacity_bytes: AtomicU64::new(sizes.max_cache_bytes as u64),
             requested_blocks: RequestedBlocks::default(),
             pinned_bytes: Arc::default(),
@@ -100,15 +118,16 @@ impl BlockCache {
     /// Moves the capacity towards `capacity_bytes`, and returns whether it has reached it. It shrinks by at most
     /// `step_count` steps, because the caller frees the evicted blocks.
     pub fn approach_capacity(&self, capacity_bytes: usize, step_count: usize) -> bool {
-        let min_bytes = self.blocks.weight().saturating_sub(step_count as u64 * SHRINK_STEP_BYTES);
+        let min_bytes = self.get_memory_bytes().saturating_sub(step_count as u64 * SHRINK_STEP_BYTES);
         let step_bytes = min_bytes.max(capacity_bytes as u64);
-        self.blocks.set_capacity(step_bytes);
-        self.capacity_bytes.store(step_bytes, Ordering::Relaxed);
+        if self.capacity_bytes.swap(step_bytes, Ordering::Relaxed) != step_bytes {
+            self.blocks.set_capacity(step_bytes);
+        }
         min_bytes <= capacity_bytes as u64
     }
 
     pub fn get_memory_bytes(&self) -> u64 {
-        self.blocks.weight()
+        self.weight.0.load(Ordering::Relaxed)
     }
 
     /// Returns the memory of the blocks that wait for the retry of a read.
@@ -171,8 +190,59 @@ impl BlockCache {
         }
         let block = Arc::new(Block::decode(&stored?).map_err(|error| table.describe_corruption(error))?);
         self.miss_count.increment(1);
-        self.blocks.insert(key, block.clone());
+        self.insert_block(key, block.clone());
         requested_blocks.inspect(|blocks| blocks.offer_block(key, &block));
         Ok(block)
+    }
+
+    fn insert_block(&self, key: BlockKey, block: Arc<Block>) {
+        self.weight.0.fetch_add(BlockWeighter.weight(&key, &block), Ordering::Relaxed);
+        self.blocks.insert(key, block);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::table::block::BlockBuilder;
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    fn build_block(value_bytes: usize) -> Arc<Block> {
+        let (mut builder, mut stored) = (BlockBuilder::default(), Vec::new());
+        builder.add_row(b"key", Some(&vec![0; value_bytes]));
+        builder.encode(&mut stored, false);
+        Arc::new(Block::decode(&stored.into()).unwrap())
+    }
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "only another thread can wait for the lock")]
+    fn keep_the_capacity_while_another_thread_holds_a_lock() {
+        let sizes = Sizes::for_standard_tables();
+        let (cache, (sender, receiver)) = (BlockCache::new(sizes), mpsc::channel());
+        cache.insert_block((0, 0), build_block(100));
+        let result = OnceLock::new();
+        std::thread::scope(|scope| {
+            // `retain` holds the write lock of the block's shard.
+            cache.blocks.retain(|_, _| {
+                scope.spawn(|| sender.send(cache.approach_capacity(sizes.max_cache_bytes, 1)));
+                result.set(receiver.recv_timeout(Duration::from_secs(60))).is_ok()
+            });
+        });
+        assert_eq!(result.get(), Some(&Ok(true)));
+    }
+
+    #[test]
+    fn count_evicted_replaced_and_rejected_blocks() {
+        let cache = BlockCache::new(Sizes { max_cache_bytes: 1 << 20, ..Sizes::for_standard_tables() });
+        for index in 0..5000_usize {
+            let value_bytes = if index % 97 == 0 { 2 << 20 } else { index * 7919 % 20_000 };
+            cache.insert_block((0, (index * index % 211) as u64), build_block(value_bytes));
+            cache.blocks.get(&(0, index as u64 % 50));
+            if index % 100 == 0 {
+                cache.approach_capacity(1 << 20 >> (index / 100 % 3), 2);
+            }
+            assert_eq!(cache.get_memory_bytes(), cache.blocks.weight(), "index={index}");
+        }
     }
 }
