@@ -144,6 +144,9 @@ pub trait Engine: SegmentStore + Send {
     /// Returns the part of `get_unwritten_bytes` that needs disk space, which excludes the indexes in memory.
     fn get_unwritten_row_bytes(&self) -> u64;
 
+    /// Returns the part of `get_unwritten_bytes` that belongs to imports.
+    fn get_unwritten_import_bytes(&self) -> u64;
+
     /// Returns the share of the memory budget that unwritten changes may use.
     fn get_max_unwritten_bytes(&self) -> u64;
 

@@ -344,6 +344,10 @@ impl Engine for LsmEngine {
         self.unwritten_row_bytes as u64
     }
 
+    fn get_unwritten_import_bytes(&self) -> u64 {
+        self.imports.values().map(|import| import.get_unwritten_bytes() as u64).sum()
+    }
+
     fn get_max_unwritten_bytes(&self) -> u64 {
         self.resources.sizes.max_unwritten_bytes as u64
     }

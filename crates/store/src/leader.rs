@@ -159,7 +159,7 @@ impl LeaderContext for ServiceContext<'_> {
     }
 
     fn get_bulk_budget(&self) -> BulkBudget {
-        self.host.get_bulk_budget(self.state.id.shard, self.get_write_pressure())
+        self.host.get_bulk_budget(self.state.id.shard, self.pending_work.is_congested)
     }
 
     fn get_segment_context(&mut self) -> Option<&mut dyn SegmentContext> {

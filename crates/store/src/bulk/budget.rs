@@ -5,7 +5,7 @@
 use crate::host::ReplicaHost;
 use hearthdb_base::ShardId;
 use hearthdb_protocol::service::{BulkBudget, WritePressure};
-use hearthdb_storage::SegmentId;
+use hearthdb_storage::{Pressure, SegmentId};
 
 /// At 15 ms for a sync on all replicas, this carries 500 MB/s.
 const MAX_WINDOW_BYTES: u64 = 8 << 20;
@@ -31,13 +31,35 @@ impl BulkWindow {
     }
 }
 
+/// Imports fill 3/4 of `max_bytes` for as long as they run, so moves may use the next 1/16 while imports hold at least
+/// 1/4. That also bounds what moves can take from imports.
+fn has_memory_beside_imports(unwritten_bytes: u64, import_bytes: u64, max_bytes: u64) -> bool {
+    import_bytes >= max_bytes / 4 && unwritten_bytes < max_bytes / 16 * 13
+}
+
 impl ReplicaHost {
     pub(super) fn is_bulk_window_open(&self, segment_bytes: u64) -> bool {
         let margin_bytes = self.settings.storage.min_free_disk_bytes / u64::from(self.settings.worker_count);
         self.bulk_window.is_open(segment_bytes, margin_bytes)
     }
 
-    pub fn get_bulk_budget(&self, shard: ShardId, pressure: WritePressure) -> BulkBudget {
+    /// Returns the write pressure without the part that only imports cause.
+    fn get_move_pressure(&self, shard: ShardId) -> WritePressure {
+        let (pressure, engine) = (self.get_write_pressure(shard), &self.engine);
+        let is_due_to_imports = pressure == WritePressure::Elevated
+            && engine.get_pressure() == Pressure::Elevated
+            && has_memory_beside_imports(
+                engine.get_unwritten_bytes(),
+                engine.get_unwritten_import_bytes(),
+                engine.get_max_unwritten_bytes(),
+            );
+        if is_due_to_imports { self.replication.get_write_pressure(shard) } else { pressure }
+    }
+
+    /// With `is_congested`, requests queue for the worker's thread.
+    pub fn get_bulk_budget(&self, shard: ShardId, is_congested: bool) -> BulkBudget {
+        let pressure = self.get_move_pressure(shard);
+        let pressure = if is_congested { pressure.max(WritePressure::Elevated) } else { pressure };
         match (pressure, self.replication.get_move_capacity(shard)) {
             (WritePressure::DiskFull, _) | (_, BulkBudget::NoDiskSpace) => BulkBudget::NoDiskSpace,
             (WritePressure::None, capacity) if self.is_bulk_window_open(self.bulk_window.segment_bytes) => capacity,
@@ -57,7 +79,17 @@ impl ReplicaHost {
 
 #[cfg(test)]
 mod tests {
-    use super::BulkWindow;
+    use super::{BulkWindow, has_memory_beside_imports};
+
+    #[test]
+    fn leave_moves_a_share_of_the_memory_that_imports_have_filled() {
+        for (unwritten_bytes, import_bytes, expected) in
+            [(121, 121, true), (129, 40, true), (130, 130, false), (121, 39, false)]
+        {
+            let actual = has_memory_beside_imports(unwritten_bytes, import_bytes, 160);
+            assert_eq!(actual, expected, "unwritten_bytes={unwritten_bytes} import_bytes={import_bytes}");
+        }
+    }
 
     #[test]
     fn limit_the_unacknowledged_bulk_data_by_the_disk_margin() {
