@@ -47,3 +47,25 @@ Two batches of 100 were stopped before they reported, or ended after the count.
 
 **Seed 50117** was a mistake of the simulated operator. A sole voter's clock had jumped by a day, which blocks moves out of its shards. The operator cancelled them only once
 every listed move gave that reason, but one was queued behind a blocked one. It now cancels each blocked move, and the seed passes on the same product code.
+
+## Seeds before release 0.5.0
+
+Each block of 500 consecutive seeds has 400 plain ones, and then 100 with `--archive`.
+
+| Commit | First seed | Plain | `--archive` | Failed |
+| --- | --- | --- | --- | --- |
+| 2a496928 | 100,000 | 4,000 | 1,000 | **1:** archive seed 103993, a [false alarm](../bugs/erasure-check-after-a-cancelled-move.md) |
+| 756019b7 with `--faults ClockJump,SplitGroup`, not in blocks | 200,000 | 200 | | 0. The operator cancelled 27 moves. |
+
+## Exclusive tests before release 0.5.0
+
+On 2a496928, 54 of 59 passed, two at a time and at a load average above 100 on 32 cores. One failure was a [bug](../bugs/cache-resize-waits-for-a-preempted-scan.md).
+In the others, statements on starved query threads reached the front's timeout of 30 s. All five passed after that fix, at a load average of about 200.
+
+| Test | Error | CPU time of the statement in 0.4.0, and now |
+| --- | --- | --- |
+| `test_large_commits` | 6 for the `deleteMany` | 4.1 s, 4.3 s |
+| `test_total_statement_memory` | 133 for 7 of 96. In a later run beside each other, 0.4.0 had 36 and 2a496928 had 26. | 0.59 s, 0.55 s |
+| `test_blocks_of_one_sort`, trigger and control | 133 | 2.1 and 2.4 s, 2.9 and 3.5 s |
+
+Each time is one measurement on that busy machine. It includes a store's background work and any restart of a starved statement.
