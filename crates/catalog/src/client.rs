@@ -127,6 +127,11 @@ impl DirectoryClient {
         now < self.proof.expiry_time && !self.has_found_other_cluster
     }
 
+    /// Returns a time that is at most `MAX_PROOF_AGE` after the return of every revocation that the front does not know.
+    pub fn get_proof_expiry_time(&self) -> Instant {
+        self.proof.expiry_time
+    }
+
     /// Returns the reason if the front's caches and sessions belong to another cluster, so that its process must exit.
     pub fn get_failure(&self) -> Option<&'static str> {
         self.has_found_other_cluster.then_some(

@@ -1,5 +1,6 @@
 //! Turns data commands into operations, delivers them to the leader of their database, and reports the outcome.
 
+mod authorization;
 pub mod change_stream;
 pub mod concerns;
 pub mod cursors;

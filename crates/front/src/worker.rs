@@ -346,6 +346,12 @@ impl Worker for FrontWorker {
             Event::Message { message: Message::Response { call, response: Response::LongRunning, .. }, .. } => {
                 self.router.record_long_run(call);
             }
+            Event::Message {
+                message: Message::Response { call, response: Response::AuthorizationQuery(time), .. },
+                ..
+            } => {
+                self.handle_authorization_query(context, call, time);
+            }
             Event::Message { from, message: Message::Session(message) } => {
                 let (coordinator, mut environment) = self.borrow_coordinator(context);
                 coordinator.handle_message(&mut environment, from, message);

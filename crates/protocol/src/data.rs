@@ -131,6 +131,13 @@ pub struct LeaderTime {
     pub unix_time_ms: i64,
 }
 
+/// An `Instant` of the shard's leader in `term`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MonotonicTime {
+    pub term: u64,
+    pub time_us: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DataRequest {
     pub database: DatabaseId,
@@ -168,6 +175,8 @@ pub enum DataOperation {
     KillCursor { cursor_id: i64 },
     /// Interrupts the statement of the sender's `call`, if a job runs it. Has no response.
     Cancel { call: CallId },
+    /// Follows a `Response::AuthorizationQuery`, under the same call id. Has no response.
+    ExtendAuthorization { deadline: MonotonicTime },
 }
 
 impl DataOperation {

@@ -5,7 +5,7 @@
 
 use crate::activity::{ActivityRequest, ActivityResponse, RequestTrace};
 use crate::catalog::{CatalogRequest, CatalogResponse, DirectoryRequest, DirectoryResponse};
-use crate::data::{DataRequest, DataResponse};
+use crate::data::{DataRequest, DataResponse, MonotonicTime};
 use crate::lifecycle::{LifecycleRequest, LifecycleResponse};
 use crate::placement::{PlacementRequest, PlacementResponse};
 use crate::probe::{Probe, ProbeReply, TermClaim};
@@ -85,6 +85,21 @@ pub enum Request {
     Feed(crate::feed::FeedRequest),
     /// For a data shard.
     Archive(Box<crate::archive::ArchiveRequest>),
+    /// Replaces `Data` for a `Write` or a `Commit` from cluster version 5 on. After the Unix time `deadline_ms`, the leader
+    /// proposes it only with a `DataOperation::ExtendAuthorization`.
+    AuthorizedData {
+        request: DataRequest,
+        deadline_ms: i64,
+    },
+}
+
+impl Request {
+    pub fn from_data(request: DataRequest, deadline_ms: Option<i64>) -> Self {
+        match deadline_ms {
+            Some(deadline_ms) => Self::AuthorizedData { request, deadline_ms },
+            None => Self::Data(request),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -106,6 +121,9 @@ pub enum Response {
     Nodes(crate::node_report::NodeListing),
     Feed(crate::feed::FeedResponse),
     Archive(crate::archive::ArchiveResponse),
+    /// Not a response but an unreliable notice: the deadline of an `AuthorizedData` is near or has passed at this time.
+    /// Repeated for each resend.
+    AuthorizationQuery(MonotonicTime),
 }
 
 /// Each channel has connections of its own, so bulk data never delays transactions.

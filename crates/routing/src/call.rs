@@ -118,7 +118,9 @@ impl<T> Call<T> {
 
     pub fn send_request(&mut self, context: &mut dyn Context, route: &Route, node: NodeId, now: Instant) {
         if now > self.last_send_time
-            && let Message::Request { request: Request::Data(request), .. } = &mut self.message
+            && let Message::Request {
+                request: Request::Data(request) | Request::AuthorizedData { request, .. }, ..
+            } = &mut self.message
         {
             request.operation.add_wait(now - self.last_send_time);
         }
@@ -188,10 +190,17 @@ impl<T> Call<T> {
 
     /// Tells the node that holds a data request to stop working on it.
     pub fn send_cancellation(&self, context: &mut dyn Context) {
-        if let (Some(node), &Message::Request { call, shard, request: Request::Data(ref request) }) =
-            (self.recipient, &self.message)
+        if let Message::Request { call, .. } = self.message {
+            self.send_follow_up(context, DataOperation::Cancel { call });
+        }
+    }
+
+    /// Sends `operation` under the call's id to the node that holds its data request.
+    pub fn send_follow_up(&self, context: &mut dyn Context, operation: DataOperation) {
+        if let (Some(node), &Message::Request { call, shard, ref request }) = (self.recipient, &self.message)
+            && let Request::Data(request) | Request::AuthorizedData { request, .. } = request
         {
-            let request = Request::Data(DataRequest { operation: DataOperation::Cancel { call }, ..*request });
+            let request = Request::Data(DataRequest { operation, ..*request });
             context.send_message(Address { node, worker: shard.worker }, &Message::Request { call, shard, request });
         }
     }

@@ -16,6 +16,7 @@ use crate::route::{ProbeScope, Route};
 use crate::topology::{TopologyDecision, classify_topology};
 use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
+use hearthdb_protocol::data::DataOperation;
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{Probe, ProbeReply, TermClaim};
 use hearthdb_protocol::region_map::{NodeList, RegionMap, RegionMapDelta};
@@ -190,6 +191,18 @@ impl<T> Router<T> {
         if let Some(leader) = route.leader.filter(|_| !self.fenced_shards.contains(&shard)) {
             context.send_message(route.get_address(leader), &Message::Request { call, shard, request });
         }
+    }
+
+    /// Sends `operation` once, under the id of `call`, to the node that holds its data request. It may be lost.
+    pub fn send_follow_up(&self, context: &mut dyn Context, call: CallId, operation: DataOperation) {
+        if let Some(call) = self.calls.get(&call) {
+            call.send_follow_up(context, operation);
+        }
+    }
+
+    /// Returns `None` unless `call` is in flight.
+    pub fn get_token(&self, call: CallId) -> Option<&T> {
+        self.calls.get(&call).map(|call| &call.token)
     }
 
     /// Discards every call in flight whose token satisfies `is_cancelled`.

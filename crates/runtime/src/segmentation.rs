@@ -67,14 +67,16 @@ impl CallKey {
 /// Returns the payloads of `message`, in an order that does not depend on their contents.
 fn list_payloads(message: &mut Message) -> Vec<&mut Bytes> {
     match message {
-        Message::Request { request: Request::Data(request), .. } => match &mut request.operation {
-            DataOperation::Read { statement, .. }
-            | DataOperation::GetMore { statement, .. }
-            | DataOperation::Write { statement, .. }
-            | DataOperation::Begin { statement, .. }
-            | DataOperation::Continue { statement, .. } => vec![&mut statement.command],
-            _ => Vec::new(),
-        },
+        Message::Request { request: Request::Data(request) | Request::AuthorizedData { request, .. }, .. } => {
+            match &mut request.operation {
+                DataOperation::Read { statement, .. }
+                | DataOperation::GetMore { statement, .. }
+                | DataOperation::Write { statement, .. }
+                | DataOperation::Begin { statement, .. }
+                | DataOperation::Continue { statement, .. } => vec![&mut statement.command],
+                _ => Vec::new(),
+            }
+        }
         Message::Request { request: Request::Transfer(request), .. } => {
             let values = request.part.changes.iter_mut().filter_map(|(_, value)| value.as_mut());
             request.part.chunk.iter_mut().chain(values).collect()
@@ -211,7 +213,7 @@ impl SendQueue {
 
     fn select_flow(&self, message: &Message) -> Option<Flow> {
         let byte_count = match message {
-            Message::Request { request: Request::Data(request), .. } => {
+            Message::Request { request: Request::Data(request) | Request::AuthorizedData { request, .. }, .. } => {
                 request.operation.get_statement()?.command.len()
             }
             Message::Response {

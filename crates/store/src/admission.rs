@@ -40,6 +40,8 @@ pub(crate) struct ClientRequest {
     pub shard: ShardId,
     pub caller: Caller,
     pub request: DataRequest,
+    /// That of `Request::AuthorizedData`.
+    pub deadline_ms: Option<i64>,
 }
 
 /// A database and a `Statement::cursor_id`, which all deliveries of a statement share.

@@ -237,8 +237,8 @@ impl Leaders {
 
     fn apply_decision(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, decision: AdmissionDecision) {
         match decision {
-            AdmissionDecision::Run(ClientRequest { shard, caller, request }) => {
-                self.handle_request(context, host, shard, caller, Request::Data(request))
+            AdmissionDecision::Run(ClientRequest { shard, caller, request, deadline_ms }) => {
+                self.handle_request(context, host, shard, caller, Request::from_data(request, deadline_ms))
             }
             AdmissionDecision::Wait => {}
             AdmissionDecision::Respond(caller, response) => {
@@ -251,7 +251,11 @@ impl Leaders {
         for (shard, caller, request) in std::mem::take(&mut self.held_requests) {
             match request {
                 Request::Data(request) if self.leaders.contains_key(&shard) => {
-                    self.batch_request(context, host, ClientRequest { shard, caller, request })
+                    self.batch_request(context, host, ClientRequest { shard, caller, request, deadline_ms: None })
+                }
+                Request::AuthorizedData { request, deadline_ms } if self.leaders.contains_key(&shard) => {
+                    let deadline_ms = Some(deadline_ms);
+                    self.batch_request(context, host, ClientRequest { shard, caller, request, deadline_ms })
                 }
                 request => self.handle_request(context, host, shard, caller, request),
             }

@@ -143,7 +143,11 @@ impl StoreWorker {
             }
             Message::Request { call, shard, request: Request::Data(request) } => {
                 let caller = Caller { address: from, call };
-                self.leaders.batch_request(context, host, ClientRequest { shard, caller, request });
+                self.leaders.batch_request(context, host, ClientRequest { shard, caller, request, deadline_ms: None });
+            }
+            Message::Request { call, shard, request: Request::AuthorizedData { request, deadline_ms } } => {
+                let (caller, deadline_ms) = (Caller { address: from, call }, Some(deadline_ms));
+                self.leaders.batch_request(context, host, ClientRequest { shard, caller, request, deadline_ms });
             }
             Message::Request { call, shard, request: Request::DescribeNodes } => {
                 crate::node_listing::describe_nodes(context, host, shard, Caller { address: from, call });
@@ -440,7 +444,13 @@ fn send_topology(context: &mut dyn Context, host: &ReplicaHost, to: Address) {
 
 impl Worker for StoreWorker {
     fn handle_event(&mut self, context: &mut dyn Context, event: Event<'_>) {
-        if !matches!(event, Event::Message { message: Message::Request { request: Request::Data(_), .. }, .. }) {
+        if !matches!(
+            event,
+            Event::Message {
+                message: Message::Request { request: Request::Data(_) | Request::AuthorizedData { .. }, .. },
+                ..
+            }
+        ) {
             self.leaders.handle_request_batch(context, &mut self.host);
         }
         match event {

@@ -24,7 +24,7 @@ use budget::CpuBudget;
 use disk_polls::DISK_POLL_INTERVAL;
 use hearthdb_base::Instant;
 use hearthdb_protocol::activity::OperationState;
-use hearthdb_protocol::data::DataOperation;
+use hearthdb_protocol::data::{DataOperation, MonotonicTime};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::Caller;
 use jobs::{JobQueues, JobStage};
@@ -220,7 +220,15 @@ impl TaskScheduler {
         if entry.is_long_running {
             shard.send_response(caller, Response::LongRunning, Validity::Permanent);
         }
+        entry.task.progress.authorization.iter_mut().for_each(|authorization| authorization.request_extension(shard));
         true
+    }
+
+    pub fn extend_authorization(&mut self, shard: &Shard<'_>, caller: Caller, deadline: MonotonicTime) {
+        let entry = self.find_task(caller).and_then(|id| self.tasks.get_mut(&id));
+        if let Some(authorization) = entry.and_then(|entry| entry.task.progress.authorization.as_mut()) {
+            authorization.extend_deadline(shard.context.get_term(), deadline);
+        }
     }
 
     /// Returns the time limit of a new task that may run at once. Otherwise the task must be passed to `defer_task`.

@@ -1,6 +1,7 @@
 //! Dispatches a data shard's events to its active databases, and summarizes or evicts the idle ones.
 
 use crate::activity::{DatabaseSampler, DiskUsageScan, KillRequest, list_operations, select_largest};
+use crate::authorization::Authorization;
 use crate::feed::FeedServer;
 use crate::moves::IncomingQueue;
 use crate::resources::WorkerResources;
@@ -9,7 +10,7 @@ use crate::shard::{AppliedAction, Shard, ShardState, send_response};
 use crate::state::database::Database;
 use crate::summary::Summaries;
 use crate::sweep::Sweep;
-use crate::task::{Task, TaskKind};
+use crate::task::{Progress, Task, TaskKind};
 use hearthdb_archive::{Archiver, ShardClock};
 use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput, ShardId};
@@ -358,8 +359,12 @@ impl ShardService for DataService {
     }
 
     fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request) {
+        let authorization = match request {
+            Request::AuthorizedData { deadline_ms, .. } => Some(Authorization::new(context, caller, deadline_ms)),
+            _ => None,
+        };
         let (id, kind) = match request {
-            Request::Data(request) => {
+            Request::Data(request) | Request::AuthorizedData { request, .. } => {
                 self.sampler.record_request(&request);
                 (request.database, TaskKind::Data(caller, request))
             }
@@ -385,7 +390,9 @@ impl ShardService for DataService {
             }
             _ => return tracing::warn!(shard = %context.get_shard(), "a data shard received another service's request"),
         };
-        self.dispatch_event(context, id, |database, shard| database.handle_task(shard, Task::new(kind)));
+        self.dispatch_event(context, id, |database, shard| {
+            database.handle_task(shard, Task { kind, progress: Progress { authorization, ..Progress::default() } })
+        });
     }
 
     fn handle_applied(&mut self, context: &mut dyn LeaderContext, proposal: ProposalId) {

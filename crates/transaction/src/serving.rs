@@ -303,7 +303,7 @@ impl ServingCopy {
                 self.cursors.remove(&cursor_id);
                 Ok(HandlerResult::NoResponse)
             }
-            DataOperation::Cancel { .. } => Ok(HandlerResult::NoResponse),
+            DataOperation::Cancel { .. } | DataOperation::ExtendAuthorization { .. } => Ok(HandlerResult::NoResponse),
         }
     }
 

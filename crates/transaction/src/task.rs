@@ -4,6 +4,7 @@
 //! again later, so every check (the home, the freeze, the outcome record) is repeated after each wait.
 
 use crate::activity::RequestTimer;
+use crate::authorization::Authorization;
 use crate::execution::Execution;
 use crate::memory::CommandCharge;
 use crate::state::outcome::DatabasePosition;
@@ -104,6 +105,8 @@ pub(crate) struct Progress {
     pub id: TaskId,
     pub timer: RequestTimer,
     pub cancellation: Option<Cancellation>,
+    /// Set for a write or a commit from cluster version 5 on.
+    pub authorization: Option<Authorization>,
     /// Counts a large command until the task ends.
     pub _command_charge: Option<CommandCharge>,
     /// A statement that a job has finished.

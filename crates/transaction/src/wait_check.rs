@@ -22,6 +22,8 @@ pub(crate) enum WaitCause {
     ContendedKeys,
     /// The last proposed part of the task's own large commit.
     UnappliedPart,
+    /// The front must extend the task's `Authorization`.
+    Authorization,
 }
 
 impl Shard<'_> {

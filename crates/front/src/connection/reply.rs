@@ -26,7 +26,7 @@ use std::time::Duration;
 const UNKNOWN_COMMIT_DELAY: Duration = Duration::from_millis(250);
 /// The reply to a write reports its true outcome for this long after the request was authorized, even if the credential
 /// has been revoked since. Added to the age of the proof (8 s) it stays within the 10 s that a revocation may take.
-const WRITE_OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(1500);
+pub const WRITE_OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(1500);
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
 /// The BSON of `{ok: 1.0}`.
 const EMPTY_SUCCESS_REPLY: &[u8] = b"\x11\0\0\0\x01ok\0\0\0\0\0\0\0\xf0\x3f\0";

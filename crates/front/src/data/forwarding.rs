@@ -6,7 +6,7 @@
 //! - Routes come only from the directory and from stores' redirects, never from a client.
 //! - An operation that continues a transaction or cursor reaches only the database on which that began, and a write only
 //!   the database in which an earlier delivery may have taken effect.
-//! - The credential is checked before every delivery.
+//! - The credential is checked before every delivery, and a write or a commit carries a deadline for its leader.
 //! - Only a store that has its outcome record acknowledges a retryable write.
 
 use super::operation::{Operation, Stage};
@@ -79,13 +79,13 @@ pub struct CallOutcome {
     pub was_withheld: bool,
 }
 
-fn build_request(route: &Route, operation: DataOperation) -> Request {
-    Request::Data(DataRequest { database: route.database, epoch: route.home.epoch, operation })
+fn build_request(route: &Route, operation: DataOperation, deadline_ms: Option<i64>) -> Request {
+    Request::from_data(DataRequest { database: route.database, epoch: route.home.epoch, operation }, deadline_ms)
 }
 
 impl FrontWorker {
     pub(crate) fn send_one_way(&mut self, context: &mut dyn Context, route: &Route, operation: DataOperation) {
-        self.router.send_one_way(context, route.home.shard, build_request(route, operation));
+        self.router.send_one_way(context, route.home.shard, build_request(route, operation, None));
     }
 
     pub(crate) fn route_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
@@ -299,7 +299,7 @@ impl FrontWorker {
         // Only the leader that began a transaction executes its later statements.
         let max_lost_leader_count =
             max_lost_leader_count.filter(|_| !matches!(operation.action, DataOperation::Continue { .. }));
-        let request = build_request(&route, operation.action.clone());
+        let request = build_request(&route, operation.action.clone(), self.compute_deadline_ms(&operation));
         operation.route = Some(route);
         let options = CallOptions { timeout, expects_claim };
         let call = self.router.start_call(context, shard, request, options, CallOwner::Operation(operation));

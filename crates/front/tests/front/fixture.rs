@@ -450,7 +450,11 @@ impl Fixture {
                 let reply = ProbeReply { id: probe.id, results: probe.shards.iter().map(|_| probe_result).collect() };
                 Some(Message::ProbeReply { shards: probe.shards, reply })
             }
-            Message::Request { call, shard, request: Request::Data(request) } => {
+            Message::Request {
+                call,
+                shard,
+                request: Request::Data(request) | Request::AuthorizedData { request, .. },
+            } => {
                 let home = Home { shard, epoch: request.epoch };
                 self.store_calls.push_back(StoreCall { store, id: call, home, operation: request.operation });
                 None

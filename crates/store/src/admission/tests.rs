@@ -24,6 +24,7 @@ fn build_read(serial: u64, command_bytes: usize) -> ClientRequest {
         shard: ShardId { region: RegionId(1), index: (serial % SHARD_COUNT) as _, worker: 0 },
         caller: Caller { address: Address { node: NodeId(serial % FRONT_COUNT), worker: 0 }, call: CallId(serial) },
         request: DataRequest { database: DatabaseId(serial), epoch: 1, operation },
+        deadline_ms: None,
     }
 }
 

@@ -35,6 +35,7 @@ impl ServingCopy {
         else {
             return self.recover_outcome(shard, id, handle);
         };
+        progress.authorization.as_mut().map_or(Ok(()), |authorization| authorization.check_deadline(shard))?;
         match open.running_task {
             // Another delivery of the commit has the transaction in a job.
             Some(task) if task != progress.id && open.is_committing => return Err(Blocked::Wait),

@@ -50,6 +50,7 @@ impl ServingCopy {
                 Validity::Permanent,
             ));
         }
+        progress.authorization.as_mut().map_or(Ok(()), |authorization| authorization.check_deadline(shard))?;
         FeedRecorder::await_erasure(shard, progress.feed_erasure_time)?;
         self.wait_until_writable(shard, progress)?;
         let properties = get_command_properties(&statement.command);

@@ -158,6 +158,12 @@ impl Database {
             let id = self.scheduler.find_task(Caller { call, ..*caller });
             return id.into_iter().for_each(|id| self.scheduler.cancel_task(id, Cancellation::Abandoned, shard.now));
         }
+        if let TaskKind::Data(caller, request) = &task.kind
+            && let DataOperation::ExtendAuthorization { deadline } = request.operation
+        {
+            self.should_resume = true;
+            return self.scheduler.extend_authorization(shard, *caller, deadline);
+        }
         if task.get_caller().is_some_and(|caller| self.scheduler.renew_request(shard, caller)) {
             return;
         }

@@ -139,6 +139,7 @@ pub struct TestContext {
     pub responses: BTreeMap<Caller, (Response, bool)>,
     /// The callers that were sent `Response::LongRunning`.
     pub long_running_notices: Vec<Caller>,
+    pub authorization_queries: Vec<hearthdb_protocol::data::MonotonicTime>,
     pub overrides: Vec<QuorumOverride>,
     pub clock: Option<WorkClock>,
     pub term: u64,
@@ -262,6 +263,7 @@ impl LeaderContext for TestContext {
     fn send_response(&mut self, caller: Caller, response: Response) {
         match response {
             Response::LongRunning => self.long_running_notices.push(caller),
+            Response::AuthorizationQuery(time) => self.authorization_queries.push(time),
             response => drop(self.responses.insert(caller, (response, false))),
         }
     }
@@ -339,6 +341,7 @@ impl TestShard {
             jobs: VecDeque::new(),
             responses: BTreeMap::new(),
             long_running_notices: Vec::new(),
+            authorization_queries: Vec::new(),
             overrides: Vec::new(),
             clock: None,
             segment_entries: BTreeMap::new(),

@@ -1,6 +1,7 @@
 //! Drives the leaders of data shards step by step, in virtual time.
 
 mod activity;
+mod authorization;
 mod background_steps;
 mod cancellation;
 mod capacity;
