@@ -10,4 +10,4 @@
 - **Rejected.** `region: null` would let a consumer that compares regions skip the database without an error.
 - **Tests.** `test_listings_during_a_move_between_silent_regions`, and two in `decided_move_tests.rs`.
 - **Cost.** During that double fault, a full listing, a backup of all regions, and a `restoreDatabase` of that name fail. A front of 0.4.0 ignores the mark.
-- **Open.** A listing still has a database whose drop has taken over 2 s.
+- A listing also had [a database whose drop was slow](listing-has-a-dropped-database.md).

@@ -24,7 +24,7 @@ they report the stored home, so that an operator can still see a stuck move.
 has the query repeated while the target's region is reachable (`a_listing_waits_until_a_shard_of_a_move_answers`). A query that covers the name
 then waits for either shard, and times out after that double fault. `listMoves` does not wait.
 
-**Remained** (the move is [fixed since](listing-names-the-former-region.md)), with tests in `decided_move_tests.rs`. The catalog cannot tell a request that a silent shard has applied from one that it never received, so only a refusal
+**Remained** ([the move](listing-names-the-former-region.md) and [the drop](listing-has-a-dropped-database.md) are fixed since), with tests in `decided_move_tests.rs`. The catalog cannot tell a request that a silent shard has applied from one that it never received, so only a refusal
 is right in both cases. If it reaches neither region, both may be lost for good, and the refusal would then disable the listings that their recovery needs. For a drop, one shard without a majority would
 stop every listing that covers the name. Omitting the name at once would hide a database that still serves and whose name is taken. The notice and the listing both have
 the `incarnation`, by which a consumer can ignore the dropped database.

@@ -341,7 +341,8 @@ pub struct DatabaseDescription {
     pub name: String,
     pub route: Route,
     pub region: String,
-    /// The target region of the last queued move. A listing sets it only if the home may be either `region` or this one.
+    /// The target region of the last queued move. A listing sets it only if the home may be either `region` or this one,
+    /// or to `region` if the database may be dropped.
     pub moving_to: Option<String>,
     /// Set only by `DescribeDatabase`, if the database has a schema and its home responds.
     pub status: Option<DatabaseStatus>,
@@ -350,7 +351,18 @@ pub struct DatabaseDescription {
 }
 
 impl DatabaseDescription {
+    /// For an item of a listing.
+    pub fn may_be_dropped(&self) -> bool {
+        self.moving_to.as_ref() == Some(&self.region)
+    }
+
     pub fn describe_unknown_home(&self) -> String {
+        if self.may_be_dropped() {
+            return format!(
+                "it is unknown whether database {:?} exists: its drop in region {:?} has not finished",
+                self.name, self.region
+            );
+        }
         format!(
             "the home of database {:?} is unknown: the catalog reaches neither shard of its move from region {:?} to {:?}",
             self.name,

@@ -4,7 +4,8 @@
 //! move between regions waits for a round of probes, which asks each source, and the target if the source does not answer.
 //! If neither answers, the home is unknown. The query is then repeated for up to `MAX_SILENCE` while the target's region is
 //! reachable, and otherwise reports that.
-//! The feed has `dropDatabase` early too, so a round also waits for the drops in progress, unless their shards are slow.
+//! The feed has `dropDatabase` early too, so a round also waits for the drops in progress. A slow one may have
+//! been applied, and is treated like a move without an answer.
 //!
 //! # Invariants
 //! - A query is answered by a round that has started after its arrival. One round runs at a time.
@@ -14,7 +15,7 @@ use super::state::Blocked;
 use super::tasks::{Step, Task, TaskId};
 use super::{Catalog, send_pending};
 use hearthdb_base::{DatabaseId, Instant};
-use hearthdb_protocol::catalog::{Entry, EntryKey, Query};
+use hearthdb_protocol::catalog::{Entry, EntryKey, Query, STAGED_NAME_PREFIX};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse};
 use hearthdb_protocol::message::{CallId, Request, Response};
@@ -37,6 +38,8 @@ pub enum ProbedHome {
     Reached(Home),
     /// The move may have reached this home.
     Possible(Home),
+    /// The database is being dropped, and may no longer have a home.
+    PossiblyDropped,
 }
 
 /// The homes that the moves of one round have reached, or may have reached.
@@ -62,10 +65,13 @@ pub struct DecidedMoves {
     next_round: Vec<WaitingQuery>,
     current_round: Vec<WaitingQuery>,
     probes: FxHashMap<CallId, Probe>,
+    /// The drops that the current round covers, and those of them that are not slow.
+    covered_drops: Vec<TaskId>,
     awaited_drops: Vec<TaskId>,
     drop_deadline: Instant,
     homes: FxHashMap<DatabaseId, ProbedHome>,
     /// The moves of the current round about which neither shard has answered, and whose target's region is reachable.
+    /// Likewise its unfinished drops.
     unanswered_moves: Vec<DatabaseId>,
     /// The end of the first round without an answer about each of those moves, since the last answer.
     silence_start_times: FxHashMap<DatabaseId, Instant>,
@@ -149,16 +155,27 @@ impl Catalog {
             && moves.probes.is_empty()
             && !(moves.current_round.is_empty() && moves.next_round.is_empty())
         {
+            let drops = moves.covered_drops.drain(..).filter_map(|id| self.tasks.get_task(id));
+            for task in
+                drops.filter(|task| matches!(task.step, Step::Drop) && !task.name.starts_with(STAGED_NAME_PREFIX))
+            {
+                moves.homes.insert(task.database, ProbedHome::PossiblyDropped);
+                let is_reachable = self.regions.is_reachable(task.home.shard.region, now);
+                moves.unanswered_moves.extend(is_reachable.then_some(task.database));
+            }
             let (number, homes) = (moves.last_commit_number, Arc::new(std::mem::take(&mut moves.homes)));
             let mut queries = std::mem::replace(&mut moves.current_round, std::mem::take(&mut moves.next_round));
             let tasks = moves.unanswered_moves.drain(..).filter_map(|database| self.tasks.find_task(database));
             moves.silence_start_times.retain(|database, _| self.tasks.find_task(*database).is_some());
-            for task in tasks.filter(|task| find_target(task).is_some()) {
+            for task in tasks.filter(|task| may_be_decided(task)) {
                 if now - *moves.silence_start_times.entry(task.database).or_insert(now) >= MAX_SILENCE {
                     continue;
                 }
                 for waiting in queries.extract_if(.., |waiting| covers_name(&waiting.query, &task.name)) {
-                    let reason = format!("neither shard of the move of database {:?} reports its home", task.name);
+                    let reason = match task.step {
+                        Step::Drop => format!("the drop of database {:?} has not finished", task.name),
+                        _ => format!("neither shard of the move of database {:?} reports its home", task.name),
+                    };
                     send_pending(context, waiting.caller, reason);
                 }
             }
@@ -167,8 +184,10 @@ impl Catalog {
                 |task: &&Task| moves.current_round.iter().any(|waiting| covers_name(&waiting.query, &task.name));
             let tasks = Vec::from_iter(self.tasks.list_tasks().filter(|task| may_be_decided(task)).filter(is_covered));
             let slow_tasks = FxHashSet::from_iter(self.tasks.list_slow_tasks(now, MAX_DROP_WAIT).map(|task| task.id));
-            let drops = tasks.iter().filter(|task| matches!(task.step, Step::Drop) && !slow_tasks.contains(&task.id));
-            (moves.awaited_drops, moves.drop_deadline) = (drops.map(|task| task.id).collect(), now + MAX_DROP_WAIT);
+            let drops = tasks.iter().filter(|task| matches!(task.step, Step::Drop));
+            moves.covered_drops = drops.map(|task| task.id).collect();
+            moves.awaited_drops = moves.covered_drops.iter().copied().filter(|id| !slow_tasks.contains(id)).collect();
+            moves.drop_deadline = now + MAX_DROP_WAIT;
             let probes = tasks.iter().filter_map(|task| Some((task.database, task.home, find_target(task)?)));
             for (database, source, target) in Vec::from_iter(probes) {
                 let probe = Probe { database, target, is_sent_to_target: false };

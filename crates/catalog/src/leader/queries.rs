@@ -124,10 +124,14 @@ impl Catalog {
     ) {
         let topology = self.state.applied_metadata.topology.clone();
         let snapshots = get_entry_snapshots(context, &self.state.applied_metadata);
-        // Also returns the other region that may be the home.
+        // Also returns the other region that may be the home, or the home's own if the database may be dropped.
         let resolve_home = move |route: Route| match homes.get(&route.database) {
             Some(&ProbedHome::Reached(home)) if home.epoch > route.home.epoch => (Route { home, ..route }, None),
             Some(&ProbedHome::Possible(home)) if home.epoch > route.home.epoch => (route, Some(home.shard.region)),
+            Some(ProbedHome::PossiblyDropped) => {
+                let region = route.home.shard.region;
+                (route, Some(region))
+            }
             _ => (route, None),
         };
         match query {

@@ -81,12 +81,31 @@ fn queries_report_an_unknown_home_if_both_shards_of_a_move_stay_silent() {
     assert_eq!(list_epochs(&mut cluster, "journal"), [2]);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_listing_omits_a_dropped_database_whose_shard_does_not_answer() {
+fn create_cluster_with_applied_drop() -> Cluster {
     let mut cluster = Cluster::new(3, 1);
-    cluster.run_command(1, build_create("journal", 2)).unwrap();
+    for name in ["journal", "other"] {
+        cluster.run_command(1, build_create(name, 2)).unwrap();
+    }
     cluster.start_command(1, build_drop("journal"));
     run_request_without_response(&mut cluster, |operation| matches!(operation, LifecycleOperation::Drop));
-    assert_eq!(list_epochs(&mut cluster, "journal").len(), 0, "known issue");
+    cluster
+}
+
+#[test]
+fn a_listing_waits_for_a_slow_drop() {
+    let mut cluster = create_cluster_with_applied_drop();
+    assert_eq!(list_epochs(&mut cluster, "other"), [1]);
+    let (now, request) = (cluster.now, PageRequest { prefix: "journal".to_owned(), after: None, limit: 10 });
+    let correlation_id = cluster.get_front(1).client.start_query(now, Query::ListDatabases(request));
+    cluster.run_for_ms(3000);
+    cluster.filter_request = Box::new(|_, _| true);
+    let Ok(Reply::Databases(page)) = cluster.wait_for_reply(1, correlation_id) else { panic!() };
+    assert_eq!(page.items.len(), 0);
+}
+
+#[test]
+fn queries_report_a_drop_whose_shard_stays_silent() {
+    let mut cluster = create_cluster_with_applied_drop();
+    assert_unknown_home(&mut cluster);
+    assert!(cluster.list_databases("journal", 10)[0].may_be_dropped());
 }

@@ -68,7 +68,7 @@ struct Listing {
     limit: Option<u32>,
     name_count: u32,
     items: RawArrayBuf,
-    /// The received databases whose home is either `region` or `moving_to`, by name.
+    /// The received databases whose home is either `region` or `moving_to`, or that may be dropped, by name.
     unknown_homes: BTreeMap<String, DatabaseDescription>,
     /// The initial size of `ranges`.
     range_bytes: usize,
@@ -351,9 +351,9 @@ impl Listing {
                 && let Some(target_region) = &database.moving_to
             {
                 let moved_item = build_database_item(database, target_region, database.route.home.epoch + 1);
-                if is_selected != filter.matches_document(Document::new(moved_item.as_bytes()), &scope)?
-                    || (is_selected && !self.is_name_only)
-                {
+                let is_other_selected = !database.may_be_dropped()
+                    && filter.matches_document(Document::new(moved_item.as_bytes()), &scope)?;
+                if is_selected != is_other_selected || (is_selected && !self.is_name_only) {
                     let message = database.describe_unknown_home();
                     return Err(CommandError::new(ErrorCode::FailedToSatisfyReadPreference, message));
                 }
