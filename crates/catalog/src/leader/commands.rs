@@ -232,7 +232,7 @@ impl Catalog {
             Command::ApplySchema { name, collections, expected_version } => {
                 self.apply_schema(context, name, collections, *expected_version)
             }
-            Command::ChangeUser { name, change, .. } => self.change_user(context, name, change),
+            Command::ChangeUser { actor, name, change } => self.change_user(context, actor, name, change),
             Command::AddRegion { name, stores } => self.add_region(context, name, stores),
             Command::ConfigureArchive { region, archive } => {
                 self.configure_archive(context, region, archive.as_deref())

@@ -145,6 +145,7 @@ impl Catalog {
     pub(super) fn change_user(
         &mut self,
         context: &mut dyn LeaderContext,
+        actor: &Actor,
         name: &str,
         change: &UserChange,
     ) -> CommandResult {
@@ -188,6 +189,9 @@ impl Catalog {
                 let retained_grants = self.list_retained_grants(context, &old_user, user.as_ref())?;
                 let outcome = self.replace_user(&old_user, user)?;
                 self.store_earlier_grants(name, retained_grants);
+                // A front that does not learn the outcome cannot tell `name` from a password, and omits it.
+                let is_drop = matches!(change, UserChange::Drop);
+                tracing::info!(user = actor.name, changed_user = name, is_drop, "changing a user");
                 Ok(outcome)
             }
         }

@@ -18,6 +18,7 @@ use crate::connection::Login;
 use crate::connection::wire::HEADER_BYTES;
 use bson::raw::{RawBsonRef, RawDocument};
 use capacity::LogAccount;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_catalog::DirectoryClient;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::archive::validate_url;
@@ -67,9 +68,8 @@ const RECORD_OVERHEAD_BYTES: usize = 256;
 /// Bounds the arguments of `root`'s command that is rejected as a whole. Those of other users get one record.
 const MAX_REJECTED_ROOT_ARGUMENTS_BYTES: usize = 1 << 20;
 const OUTCOME_MESSAGE: &str = "control command";
-/// The errors after which the command may have taken effect, or its user exists.
-const OUTCOMES_WITH_USER_NAMES: [ErrorCode; 3] =
-    [ErrorCode::HostUnreachable, ErrorCode::ExceededTimeLimit, ErrorCode::IllegalOperation];
+/// The errors after which the command may have taken effect.
+const UNKNOWN_OUTCOMES: [ErrorCode; 2] = [ErrorCode::HostUnreachable, ErrorCode::ExceededTimeLimit];
 const USER_EXISTS_CODE: i32 = 51003;
 const MAX_STRING_CHARACTERS: usize = 256;
 /// The flags, the kind of the first section, the length of its document, and the type of the first field.
@@ -171,9 +171,17 @@ impl AuditRecord {
     pub fn log_start(&self) {
         if !self.has_outcome.get() {
             self.is_running.set(true);
-            let is_creation = matches!(&*self.command_name, "createUser" | "createUsers");
-            self.log_parts("command started", None, None, |_| is_creation);
+            self.log_parts("command started", None, None, |_| self.is_creation());
         }
+    }
+
+    fn is_creation(&self) -> bool {
+        matches!(&*self.command_name, "createUser" | "createUsers")
+    }
+
+    /// From cluster version 5 on, the catalog logs the name of each existing user that it changes.
+    fn needs_names_without_outcome(&self) -> bool {
+        self.is_creation() || !is_version_5_active()
     }
 
     pub fn log_outcome(&self, result: &ReplyFields, directory: &mut DirectoryClient) {
@@ -196,7 +204,10 @@ impl AuditRecord {
             Err(error) if error.code == ErrorCode::Unauthorized => {
                 directory.get_cached_user(name.trim_matches('"')).is_some()
             }
-            Err(error) => OUTCOMES_WITH_USER_NAMES.contains(&error.code) || error.code.get_number() == USER_EXISTS_CODE,
+            Err(error) if UNKNOWN_OUTCOMES.contains(&error.code) => {
+                self.needs_names_without_outcome() || directory.get_cached_user(name.trim_matches('"')).is_some()
+            }
+            Err(error) => error.code == ErrorCode::IllegalOperation || error.code.get_number() == USER_EXISTS_CODE,
         };
         self.log_parts(OUTCOME_MESSAGE, Some(&outcome), failed_indexes, is_logged);
     }
@@ -235,7 +246,7 @@ impl AuditRecord {
 impl Drop for AuditRecord {
     fn drop(&mut self) {
         if self.is_running.get() {
-            self.log_parts(OUTCOME_MESSAGE, Some("unknown"), None, |_| true);
+            self.log_parts(OUTCOME_MESSAGE, Some("unknown"), None, |_| self.needs_names_without_outcome());
         }
     }
 }
