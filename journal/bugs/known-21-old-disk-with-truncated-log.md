@@ -10,5 +10,13 @@
 
 **Test.** `elect_no_replica_whose_log_lacks_the_commits_of_a_restarted_majority`, with a first history of 1,000 entries.
 
-**Cost.** None. Commits before that last change cannot be told from those of a majority on old disks of the same history, so the candidate still wins. That needs a
-stored id of the group's founding. `test_old_catalog_disk_with_a_truncated_restart` shows it.
+**Cost.** None.
+
+**Second fix.** Commits before that last change could not be told from those of a majority on old disks of the same history, so the candidate still won.
+From cluster version 5 on, a group's first entry has a random founding id. It is stored as the registration of a reserved node id, so
+no stored format changes. A voter sends the id at its commit with its vote, and a candidate with another id or none lacks that voter's commits.
+Rejected: starting a recreated catalog at a term from the wall clock, because terms have 28 bits, and a large step means a quorum override.
+
+**Its tests.** `elect_no_replica_of_another_history_whose_truncated_log_has_a_late_restart`, `test_old_catalog_disk_with_a_truncated_restart`.
+
+**Its cost.** One registration in each membership, and one message variant. A catalog that was created again before `upgrade finalize` has no id.

@@ -96,13 +96,26 @@ pub struct Membership {
     pub inactive_voters: Vec<(NodeId, VoterStatus)>,
     /// Replicas that receive the log but belong to no quorum.
     pub learners: SmallVec<[NodeId; 2]>,
-    /// At most one per member.
+    /// At most one per member, and one for `FOUNDING_NODE`.
     pub registrations: Vec<Registration>,
     /// Every override in the group's history, oldest first.
     pub overrides: Vec<QuorumOverride>,
 }
 
+/// A reserved id. From cluster version 5 on, a group's first entry registers a random incarnation for it.
+const FOUNDING_NODE: NodeId = NodeId(u64::MAX);
+
 impl Membership {
+    /// Tells apart two groups that were created under one id, also once their logs are truncated.
+    pub fn get_founding_id(&self) -> Option<u64> {
+        self.find_registration(FOUNDING_NODE).map(|registration| registration.incarnation.0)
+    }
+
+    /// `position` is that of the group's first entry.
+    pub fn set_founding_id(&mut self, id: u64, position: LogPosition) {
+        self.registrations.push(Registration { node: FOUNDING_NODE, incarnation: Incarnation(id), position });
+    }
+
     pub fn contains_node(&self, node: NodeId) -> bool {
         self.voters.contains(&node) || self.learners.contains(&node)
     }
@@ -298,6 +311,11 @@ pub enum MessageBody {
     /// The data that moves may still add to the sender's worker. Since cluster version 5.
     MoveCapacity {
         capacity_bytes: u64,
+    },
+    /// Replaces `VoteReply` if the membership at the sender's commit has a founding id. Since cluster version 5.
+    FoundedVoteReply {
+        reply: VoteReply,
+        founding_id: u64,
     },
 }
 

@@ -162,7 +162,10 @@ impl Group {
     pub fn handle_message(&mut self, shared: &mut SharedGroupState, from: NodeId, term: u64, body: MessageBody) {
         match body {
             MessageBody::VoteRequest(request) => self.handle_vote_request(shared, from, term, request),
-            MessageBody::VoteReply(reply) => self.handle_vote_reply(shared, from, term, reply),
+            MessageBody::VoteReply(reply) => self.handle_vote_reply(shared, from, term, reply, None),
+            MessageBody::FoundedVoteReply { reply, founding_id } => {
+                self.handle_vote_reply(shared, from, term, reply, Some(founding_id))
+            }
             MessageBody::MembershipQuery => self.handle_membership_query(shared, from),
             MessageBody::Removal { position } => self.handle_removal(shared, position),
             MessageBody::Supersession { incarnation, position } => {

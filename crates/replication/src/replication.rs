@@ -84,7 +84,9 @@ impl Replication {
                     self.shared.now,
                 ),
                 // Each election has one of these, so its winner has the time before it serves.
-                MessageBody::VoteRequest(_) | MessageBody::VoteReply(_) => self.exchange_time(context, from, &message),
+                MessageBody::VoteRequest(_) | MessageBody::VoteReply(_) | MessageBody::FoundedVoteReply { .. } => {
+                    self.exchange_time(context, from, &message)
+                }
                 _ if self.peer_clocks.is_confirmation_due(message.shard, self.shared.now) => {
                     self.exchange_time(context, from, &message)
                 }

@@ -26,6 +26,8 @@ pub(super) struct Campaign {
     /// Includes the candidate's own reply.
     replies: BTreeMap<NodeId, VoteReply>,
     previous_replies: BTreeMap<NodeId, VoteReply>,
+    /// The voters in `replies` whose commits belong to another founding of the group.
+    foreign_voters: Vec<NodeId>,
 }
 
 impl Campaign {
@@ -153,6 +155,7 @@ impl Group {
             is_withdrawn: false,
             replies: BTreeMap::new(),
             previous_replies,
+            foreign_voters: Vec::new(),
         });
         self.count_own_vote(shared);
     }
@@ -163,7 +166,7 @@ impl Group {
             && self.last_frame <= shared.log.get_durable_frame()
         {
             let reply = self.create_vote_reply(campaign.id, self.entries.get_last_position(), true);
-            self.handle_vote_reply(shared, shared.node, self.term, reply);
+            self.handle_vote_reply(shared, shared.node, self.term, reply, None);
         }
     }
 
@@ -184,6 +187,13 @@ impl Group {
         let has_entries = self.entries.get_last_index() > 0
             || self.discarded_position.is_some_and(|position| position <= candidate_position);
         VoteReply { campaign_id, is_granted, incarnation, state: self.state, has_entries, commit, commit_history_id }
+    }
+
+    fn build_vote_message(&self, reply: VoteReply) -> MessageBody {
+        match self.entries.find_membership(reply.commit.index).get_founding_id() {
+            Some(founding_id) => MessageBody::FoundedVoteReply { reply, founding_id },
+            None => MessageBody::VoteReply(reply),
+        }
     }
 
     pub(super) fn has_active_leader(&self, shared: &SharedGroupState) -> bool {
@@ -212,7 +222,7 @@ impl Group {
             return self.send_message(
                 shared,
                 from,
-                MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, request.last, false)),
+                self.build_vote_message(self.create_vote_reply(request.campaign_id, request.last, false)),
             );
         }
         if request.is_pre_vote {
@@ -221,7 +231,7 @@ impl Group {
             return self.send_message(
                 shared,
                 from,
-                MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, request.last, is_granted)),
+                self.build_vote_message(self.create_vote_reply(request.campaign_id, request.last, is_granted)),
             );
         }
         self.observe_term(shared, term);
@@ -236,7 +246,7 @@ impl Group {
         self.send_after_sync(
             shared,
             from,
-            MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, request.last, is_granted)),
+            self.build_vote_message(self.create_vote_reply(request.campaign_id, request.last, is_granted)),
         );
     }
 
@@ -282,6 +292,7 @@ impl Group {
         from: NodeId,
         term: u64,
         reply: VoteReply,
+        founding_id: Option<u64>,
     ) {
         // A voter whose registration this log lacks rejects its vote, so one that grants it is the superseded instance.
         if reply.is_granted
@@ -302,6 +313,10 @@ impl Group {
             return;
         }
         campaign.replies.insert(from, reply);
+        campaign.foreign_voters.retain(|voter| *voter != from);
+        if founding_id.is_some() && founding_id != self.entries.get_membership().get_founding_id() {
+            campaign.foreign_voters.push(from);
+        }
         let is_pre_vote = campaign.is_pre_vote;
         if campaign.is_withdrawn {
             return;
@@ -328,14 +343,14 @@ impl Group {
     /// A log of another history can win an election by its terms. Most voters would then exit at its first append.
     fn lacks_commits_of_majority(&self) -> bool {
         let Role::Candidate(campaign) = &self.role else { return false };
-        let has_missing_commit = |&&VoteReply { commit, commit_history_id, .. }: &&VoteReply| {
+        let has_missing_commit = |voter: &&NodeId| {
+            let Some(&VoteReply { commit, commit_history_id, .. }) = campaign.replies.get(voter) else { return false };
             commit.index > 0
                 && !is_separated_by_override(commit.term, self.term)
-                && self.contradicts_commit(commit, commit_history_id)
+                && (campaign.foreign_voters.contains(voter) || self.contradicts_commit(commit, commit_history_id))
         };
         let voters = &self.entries.get_membership().voters;
-        voters.iter().filter_map(|node| campaign.replies.get(node)).filter(has_missing_commit).count()
-            > voters.len() / 2
+        voters.iter().filter(has_missing_commit).count() > voters.len() / 2
     }
 
     /// Of the truncated entries, the base still tells the highest term, and the history id since its last membership.

@@ -50,6 +50,10 @@ impl Group {
         self.cancel_quorum_override();
         let lost_nodes = if let WinCondition::Override { lost_nodes } = &win_condition { &lost_nodes[..] } else { &[] };
         let mut membership = self.exclude_nodes(lost_nodes);
+        if last_index == 0 && hearthdb_base::cluster_version::is_version_5_active() {
+            membership
+                .set_founding_id(rand::Rng::random(&mut shared.random), LogPosition { term: self.term, index: 1 });
+        }
         let is_newly_registered = self.add_registration(&mut membership, shared.node, self.incarnation);
         if matches!(win_condition, WinCondition::Override { .. }) {
             tracing::warn!(shard = %self.shard, ?lost_nodes, "quorum overridden; commits that only the lost nodes held are gone");

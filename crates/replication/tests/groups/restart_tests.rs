@@ -3,6 +3,7 @@
 use crate::cluster::{A, B, C, Cluster, D, SHARD, create_small_config};
 use crate::node::Disk;
 use hearthdb_base::NodeId;
+use hearthdb_base::cluster_version::{ClusterVersion, set_thread_version};
 use hearthdb_protocol::replication::{GroupMessage, MessageBody, QuorumOverride, ReplicationMessage};
 use hearthdb_replication::{MembershipChange, WaitReason};
 
@@ -395,11 +396,11 @@ fn elect_no_replica_whose_log_lacks_the_commits_of_a_restarted_majority() {
     }
 }
 
-/// An expected failure: the log's base tells only the terms since the last registration.
+/// The log's base tells only the terms since the last registration. The first history of an even seed has no founding id.
 #[test]
-#[should_panic(expected = "known issue")]
 fn elect_no_replica_of_another_history_whose_truncated_log_has_a_late_restart() {
     for seed in 0..10 {
+        set_thread_version(ClusterVersion(if seed % 2 == 0 { 4 } else { 5 }));
         let mut cluster = Cluster::with_group(seed);
         for _ in 0..4 {
             [A, B, C].into_iter().for_each(|node| cluster.restart_node(node));
@@ -407,6 +408,7 @@ fn elect_no_replica_of_another_history_whose_truncated_log_has_a_late_restart() 
             cluster.commit_entries(SHARD, 1000);
             cluster.wait_for_convergence(SHARD);
         }
+        set_thread_version(ClusterVersion(5));
         let (mut cluster, first_disk) = replace_history(cluster, 30);
         cluster.kill_node(C);
         [A, B].into_iter().for_each(|node| cluster.restart_node(node));
@@ -414,7 +416,7 @@ fn elect_no_replica_of_another_history_whose_truncated_log_has_a_late_restart() 
         cluster.history = Default::default();
         cluster.replace_disk(C, first_disk);
         cluster.advance_time(10_000);
-        assert_ne!(cluster.find_leader(SHARD), Some(C), "known issue: seed={seed}");
+        assert_eq!([A, B, C].map(|node| cluster.get_failure(node).is_some()), [false, false, true], "seed={seed}");
     }
 }
 
