@@ -70,7 +70,7 @@ def test_restore_the_times_after_a_move_and_a_failover_during_an_outage(tmp_path
         if not is_triggered:
             admin.command("moveDatabase", database.name, toRegion=OTHER_REGION)
         wait_for_archive(database, mark_time())
-        with archives[OTHER_REGION].run_outage(cluster):
+        with archives[OTHER_REGION].run_outage(cluster, allows_gap=True):
             admin.command("moveDatabase", database.name, toRegion=OTHER_REGION)
             database.entries.insert_one({"_id": 1})
             time.sleep(15)
@@ -85,6 +85,24 @@ def test_restore_the_times_after_a_move_and_a_failover_during_an_outage(tmp_path
         except OperationFailure as error:
             outcome = (error.code, (error.details or {})["errmsg"])
         assert_promise(outcome == [1], f"the restore gave {outcome}")
+
+
+@pytest.mark.slow
+@with_trigger
+def test_failover_during_an_outage_reports_the_gap_of_an_arrival(tmp_path: Path, is_triggered: bool) -> None:
+    """A database arrives during an outage, and its leader restarts. In the control, the leader keeps its snapshot."""
+    with run_cluster([HOME, OTHER_REGION], NEAR_REGIONS) as cluster:
+        archive = ArchiveDirectory(tmp_path, OTHER_REGION)
+        archive.configure_region(cluster, OTHER_REGION)
+        database = cluster.create_named_database()
+        flush_archives(cluster)
+        with archive.run_outage(cluster, allows_gap=True):
+            cluster.client.admin.command("moveDatabase", database.name, toRegion=OTHER_REGION)
+            for store in cluster.list_nodes("store", OTHER_REGION) if is_triggered else []:
+                cluster.restart_node(store.name)
+                cluster.wait_for_replicas(OTHER_REGION)
+            has_gap = poll_until(lambda: "gap" in list_shard_states(cluster.client), 30 if is_triggered else 8)
+            assert_promise(has_gap == is_triggered, f"the states are {list_shard_states(cluster.client)}")
 
 
 @with_trigger

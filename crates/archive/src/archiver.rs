@@ -191,6 +191,7 @@ impl Archiver {
             ArchiveRequest::GetStatus => {
                 self.configuration.start_lookup(context, &self.spool);
                 let mut status = self.rounds.build_status(context, &self.spool, self.bases.has_first_bases());
+                status.has_gap |= self.bases.has_gap();
                 status.error = status.error.or_else(|| self.bases.get_error().map(ToString::to_string));
                 status.error = status.error.or_else(|| self.expiry.describe_error());
                 let describe_error = |copy: &catalog_copy::CatalogCopy| copy.describe_error(context, &self.spool);

@@ -170,7 +170,7 @@ pub struct ArchiveStatus {
     pub archived_time_ms: i64,
     pub lag_ms: u64,
     pub spool_bytes: u64,
-    /// The spool has overflowed, and commits are not recorded until the archive is reachable.
+    /// The spool has overflowed, or an arrived database has lost its first copy. That lasts until the archive is reachable.
     pub has_gap: bool,
     /// Some databases have no base image yet.
     pub is_initializing: bool,

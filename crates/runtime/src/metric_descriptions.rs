@@ -30,7 +30,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("archive_commit_bytes_total", "Uncompressed bytes of commits uploaded to the archive."),
     (
         "archive_gaps_total",
-        "Spools that were discarded because they were full, or their log was damaged. Each leaves a gap in the archive.",
+        "Gaps in the archive: a full spool, a damaged log, or a first copy that was lost during an outage.",
     ),
     ("archive_lag_seconds", "How far a shard's archive is behind the present. Only the leader reports it."),
     ("archive_spool_bytes", "A shard's commits that wait for their upload. Only the leader reports them."),

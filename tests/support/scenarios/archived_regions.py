@@ -37,11 +37,11 @@ class ArchiveDirectory:
         cluster.client.admin.command("configureRegion", region, archive={"url": self.url, **options})
 
     @contextlib.contextmanager
-    def run_outage(self, cluster: Cluster, is_enabled: bool = True) -> Iterator[None]:
+    def run_outage(self, cluster: Cluster, is_enabled: bool = True, allows_gap: bool = False) -> Iterator[None]:
         if is_enabled:
             self.replace_link(self.regular_file)
         yield
-        require_condition("gap" not in list_shard_states(cluster.client), "no spool has overflowed")
+        require_condition(allows_gap or "gap" not in list_shard_states(cluster.client), "no spool has overflowed")
         self.replace_link(self.objects)
         wait_until(lambda: list_shard_states(cluster.client) == {"healthy"}, "every shard uploads")
 

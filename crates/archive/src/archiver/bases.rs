@@ -20,14 +20,16 @@ use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::archive::{LogId, StreamId};
 use hearthdb_protocol::service::{LeaderContext, ProposalId};
 use hearthdb_storage::{KeyspaceId, ReadMode, Snapshot};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 const BATCH_IMAGE_COUNT: usize = 32;
 /// Further arrivals get their first image from the queue, so their streams start a little later.
 const MAX_PINNED_COUNT: usize = 1024;
 /// The images of past periods are not urgent, so each batch is followed by a pause of this multiple of its duration.
 const PERIOD_PAUSE_FACTOR: u32 = 3;
+const GAP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct PendingBase {
     pub log: LogId,
@@ -79,7 +81,22 @@ fn upload_bases(
     writer.upload_batch().map(|()| sizes)
 }
 
+/// Returns the keys of the first rows of the queue that belong to copies which have arrived with data.
+fn list_queued_arrivals(rows: &dyn Snapshot) -> Result<Vec<Bytes>> {
+    let (start, end) = (build_queue_prefix(FIRST_BASE_PERIOD), build_queue_prefix(LARGE_CHANGE_PERIOD));
+    let mut keys = Vec::new();
+    for (key, _) in scan_page(rows, &start, &end, MAX_PINNED_COUNT + BATCH_IMAGE_COUNT + 1)? {
+        let descriptor = read_value::<Descriptor>(rows, &build_stream_key(STREAM_TAG, get_key_stream(&key)))?;
+        let has_arrived =
+            descriptor.is_some_and(|descriptor| matches!(descriptor.origin, Origin::Moved | Origin::Switched));
+        keys.extend(has_arrived.then_some(key));
+    }
+    Ok(keys)
+}
+
 enum Step {
+    /// Runs `list_queued_arrivals` during an outage.
+    ListingArrivals,
     /// Reads the first rows of the queue before the period that starts at `period_sequence`.
     Reading { period_sequence: u64 },
     Uploading {
@@ -103,6 +120,9 @@ pub(super) struct BaseUploader {
     /// The latest check has omitted the past periods.
     is_resume_pending: bool,
     has_failed: bool,
+    /// An arrived copy has no pinned snapshot, so no time until the end of the current outage will be restorable.
+    has_gap: bool,
+    next_gap_check_at: Instant,
     /// That of the latest upload, until one succeeds or the queue is empty.
     error: Option<ArchiveError>,
 }
@@ -123,13 +143,17 @@ impl BaseUploader {
     }
 
     pub fn request_queue_check(&mut self, has_new_streams: bool) {
-        (self.should_check_queue, self.is_retry_delayed) = (true, false);
+        (self.should_check_queue, self.is_retry_delayed, self.has_gap) = (true, false, false);
         self.has_first_bases |= has_new_streams;
     }
 
     /// Returns whether streams wait for their first image.
     pub fn has_first_bases(&self) -> bool {
         self.has_first_bases
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.has_gap
     }
 
     pub fn get_error(&self) -> Option<&ArchiveError> {
@@ -145,6 +169,16 @@ impl BaseUploader {
         // The job of a replaced log may never end, as in a hanging directory.
         self.job.take_if(|(_, id, _)| log.is_none_or(|log| log.id != *id));
         self.pinned_bases.retain(|(_, base)| log.is_some_and(|log| log.id == base.log) && !base.snapshot.is_revoked());
+        self.has_gap &= log.is_some();
+        if let Some(log) = log.filter(|_| is_upload_failing && self.job.is_none() && !self.has_gap)
+            && context.get_time() >= self.next_gap_check_at
+            && spool.is_root_applied()
+        {
+            self.next_gap_check_at = context.get_time() + GAP_CHECK_INTERVAL;
+            let rows = context.get_snapshot(log.rows);
+            let job = Job::new(JobClass::Read, move || list_queued_arrivals(&*rows));
+            self.job = Some((context.spawn_job(job), log.id, Step::ListingArrivals));
+        }
         let Some(log) = log.filter(|_| self.job.is_none() && !is_upload_failing && !self.is_retry_delayed) else {
             return;
         };
@@ -201,6 +235,10 @@ impl BaseUploader {
         let (_, log, step) = self.job.take().expect("the uploader owns the job");
         let Some(rows) = spool.find_log(log).map(|log| log.rows) else { return Vec::new() };
         let result = match step {
+            Step::ListingArrivals => take_output::<Result<Vec<Bytes>>>(output).map(|keys| {
+                self.detect_gap(context, &keys);
+                Vec::new()
+            }),
             Step::Reading { period_sequence } => take_output::<Result<_>>(output)
                 .and_then(|page| self.handle_page(context, clock, spool, page, period_sequence))
                 .map(|()| Vec::new()),
@@ -231,6 +269,15 @@ impl BaseUploader {
             self.error = std::mem::replace(&mut self.has_failed, true).then_some(error);
             Vec::new()
         })
+    }
+
+    fn detect_gap(&mut self, context: &dyn LeaderContext, arrival_keys: &[Bytes]) {
+        let pinned_keys = BTreeSet::from_iter(self.pinned_bases.iter().map(|(_, base)| &base.queue_key[..]));
+        self.has_gap = arrival_keys.iter().any(|key| !pinned_keys.contains(&key[..]));
+        if self.has_gap {
+            metrics::counter!("hearthdb_archive_gaps_total").increment(1);
+            tracing::error!(shard = %context.get_shard(), "the archive has a gap, because the first copy of an arrived database was not uploaded");
+        }
     }
 
     fn handle_page(
