@@ -19,8 +19,12 @@ Nothing in an archive tells a lost cluster from one that is paused or cut off, o
 automatic takeover, by a silent head or by `restore --archive`, and the operator states it with `takeOver`. Each expiry pass renews the nonces in
 all owned logs. After 65 catalog leaders without such a pass, a closed log counts as foreign until a takeover. A damaged `owner` counts as foreign too, and fails the expiry.
 
-**Remains.** In a configured archive, a log without an owner counts as the cluster's own. It may be one that the cluster closed under 0.4.0, and
-sparing it would fail erasures and stop expiry after an ordinary upgrade (`test_erasure_keeps_the_key_of_release_0_4_0`).
+**Logs of 0.4.0** have no owner, and all counted as the cluster's own. But after the finalization, an own open log is a current one or that of a lost
+shard. So an erasure now spares the other open ones, and fails with 20 until a takeover. Expiry spares them while they upload, and for the retention or an hour afterwards
+(`test_erasure_keeps_the_key_of_release_0_4_0`, `test_expiry_keeps_the_dropped_database_of_release_0_4_0`). After the loss of a shard under 0.4.0, erasing its names needs the takeover.
+
+**Remains.** A closed log without an owner has the same objects whichever cluster wrote it, and sparing it would fail erasures and stop expiry after
+an ordinary upgrade. A cluster that has not finalized acts like 0.4.0, whose code cannot change (`test_release_0_4_0_keeps_the_key_of_another_cluster`).
 
 **Test.** `tests/archive/test_shared_archive_url.py` and `test_archive_owners.py`.
 

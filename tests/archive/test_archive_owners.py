@@ -91,7 +91,6 @@ def test_successor_restores_and_erases_after_a_takeover(
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("An erasure destroys the key of another cluster that still runs 0.4.0")
 def test_erasure_keeps_the_key_of_release_0_4_0(archive: ArchiveDirectory, key_path: Path) -> None:
     arguments = [*SMALL_CLUSTER, *FAST_UPLOADS, "--set", f"archive.key_file={key_path}"]
     with (
@@ -101,6 +100,38 @@ def test_erasure_keeps_the_key_of_release_0_4_0(archive: ArchiveDirectory, key_p
         name = create_archived_database(old_cluster, archive, "old").name
         archive.configure_region(cluster)
         cluster.client.admin.command("eraseDatabase", name, check=False)
+        assert_promise(count_live_keys(archive) == 1, "the other cluster's key is destroyed")
+
+
+@pytest.mark.slow
+def test_expiry_keeps_the_dropped_database_of_release_0_4_0(archive: ArchiveDirectory, key_path: Path) -> None:
+    """The cluster of that release has a retention of 14 days, and the other of 2 s."""
+    arguments = [*SMALL_CLUSTER, *FAST_UPLOADS, "--set", f"archive.key_file={key_path}"]
+    with (
+        run_cluster([HOME], arguments) as cluster,
+        run_cluster([HOME], arguments, binary=os.environ["HEARTHDB_0_4_0"]) as old_cluster,
+    ):
+        old_cluster.client.drop_database(create_archived_database(old_cluster, archive, "old").name)
+        archive.configure_region(cluster, retentionSeconds=2)
+        marker = cluster.create_named_database("marker")
+        wait_until(lambda: count_live_keys(archive) == 2, "the key of the marker is uploaded")
+        cluster.client.drop_database(marker.name)
+        wait_until(lambda: count_live_keys(archive) < 2, "the marker has expired")
+        time.sleep(5)
+        assert_promise(count_live_keys(archive) == 1, "the other cluster's key has expired")
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("An erasure under 0.4.0 destroys the key of another cluster")
+def test_release_0_4_0_keeps_the_key_of_another_cluster(archive: ArchiveDirectory, key_path: Path) -> None:
+    arguments = [*SMALL_CLUSTER, *FAST_UPLOADS, "--set", f"archive.key_file={key_path}"]
+    with (
+        run_cluster([HOME], arguments) as cluster,
+        run_cluster([HOME], arguments, binary=os.environ["HEARTHDB_0_4_0"]) as old_cluster,
+    ):
+        name = create_archived_database(cluster, archive, "new").name
+        archive.configure_region(old_cluster)
+        old_cluster.client.admin.command("eraseDatabase", name, check=False)
         assert_promise(count_live_keys(archive) == 1, "the other cluster's key is destroyed")
 
 

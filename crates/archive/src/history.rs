@@ -8,7 +8,7 @@ use crate::layout::{
 };
 use crate::object_store::{ArchiveSettings, Bucket, PutMode, build_missing_error};
 use crate::ownership::LogOwners;
-use crate::retention::list_logs;
+use crate::retention::{list_logs, read_log_objects};
 use crate::stream_order::sort_streams;
 use crate::undated::{UndatedPeriods, read_undated_periods};
 use hearthdb_base::{CommitTime, DatabaseId};
@@ -165,9 +165,15 @@ pub(crate) fn erase_streams(
     let mut streams = list_streams(bucket, name)?;
     let owners = scope.map(|_| LogOwners::read_owners(bucket, &list_logs(bucket)?)).transpose()?.unwrap_or_default();
     let includes_unowned_logs = scope.is_none_or(|scope| scope.includes_unowned_logs);
+    // The cluster's own logs without an owner are current or closed. An open one is that of another cluster, or of a lost shard.
+    let stream_logs = Vec::from_iter(BTreeSet::from_iter(streams.keys().map(|path| path.log)));
+    let closed_logs = read_log_objects::<()>(bucket, &stream_logs, "closed")?;
+    let may_be_foreign = |log| {
+        scope.is_some() && (owners.has_owner(log) || (stream_logs.contains(&log) && !closed_logs.contains_key(&log)))
+    };
     let is_owned = |path: &StreamPath| {
         scope.is_some_and(|scope| owners.is_owned(path.log, &scope.history_nonces))
-            || (includes_unowned_logs && (!owners.has_owner(path.log) || current_logs.contains(&path.log)))
+            || (includes_unowned_logs && (!may_be_foreign(path.log) || current_logs.contains(&path.log)))
     };
     let foreign_streams = streams.extract_if(.., |path, _| !is_owned(path));
     let foreign_key_paths = Vec::from_iter(foreign_streams.map(|(path, _)| path.build_path(StreamObject::Key)));

@@ -8,7 +8,7 @@
 //! expires, and expires with it, because it would otherwise become the name's latest.
 //!
 //! Another cluster may use the URL, so a job changes only the logs that this cluster owns. Unless the region is removed,
-//! it also changes those without an owner, as the releases that have written them do.
+//! it also changes those without an owner that have stopped, as the releases that have written them do.
 
 use crate::crypto::Nonces;
 use crate::error::{ArchiveError, Result};
@@ -34,6 +34,8 @@ use std::time::Duration;
 const MAX_PARTIAL_UPLOAD_AGE: Duration = Duration::from_secs(3600);
 /// The base image of a staged database can precede its key by this long.
 const MAX_STAGING_DURATION_MS: i64 = 24 * 3600 * 1000;
+/// An open log without an owner counts as running for this long after its last upload, or for the retention if that is longer.
+const MAX_UPLOAD_PAUSE_MS: i64 = 3600 * 1000;
 
 pub(crate) fn list_logs(bucket: &Bucket) -> Result<Vec<LogId>> {
     Ok(bucket.store.list_directories(LOGS_DIRECTORY)?.iter().filter_map(|name| parse_log_id(name)).collect())
@@ -96,7 +98,11 @@ impl ExpiryJob {
         if let Some(error) = owners.find_damage().filter(|_| !is_region_removed) {
             result = result.and(Err(error.clone()));
         }
-        let is_owned = |log| owners.is_owned(log, &history_nonces) || !(is_region_removed || owners.has_owner(log));
+        let foreign_logs = self.list_running_logs_without_owner(bucket, &logs, &owners)?;
+        let is_owned = |log| {
+            owners.is_owned(log, &history_nonces)
+                || !(is_region_removed || owners.has_owner(log) || foreign_logs.contains(&log))
+        };
         logs.retain(|log| is_owned(*log));
         if is_region_removed && logs.is_empty() {
             return result;
@@ -140,6 +146,22 @@ impl ExpiryJob {
             result = result.and(delete_log(bucket, log));
         }
         result
+    }
+
+    /// From cluster version 5 on, each upload of this cluster follows an owner, so these are the logs of another cluster.
+    fn list_running_logs_without_owner(
+        &self,
+        bucket: &Bucket,
+        logs: &[LogId],
+        owners: &LogOwners,
+    ) -> Result<Vec<LogId>> {
+        let logs = Vec::from_iter(logs.iter().copied().filter(|log| is_version_5_active() && !owners.has_owner(*log)));
+        let closed_logs = read_log_objects::<()>(bucket, &logs, "closed")?;
+        let (heads, _) = split_results(read_log_objects::<LogHead>(bucket, &logs, "head")?);
+        let min_watermark = self.get_horizon().min(CommitTime::from_unix_ms(self.now_ms - MAX_UPLOAD_PAUSE_MS));
+        let is_running =
+            |(log, head): &(LogId, LogHead)| !closed_logs.contains_key(log) && head.watermark >= min_watermark;
+        Ok(heads.into_iter().filter(is_running).map(|(log, _)| log).collect())
     }
 
     fn get_horizon(&self) -> CommitTime {
