@@ -12,6 +12,7 @@ old image counted as one of the new stream. Release 0.4.0 has the same code.
 **Fix.** The upload waits until the proposal is applied. The other objects of a stream already came from applied rows.
 
 **Remains.** Such an image that an earlier release has uploaded stays until it expires. It fails the restores up to the stream's next image.
+No fix can open it: its key was only in the lost proposal. Nothing else in that stream has the copy's rows, and the restore fails instead of omitting them.
 
 **Test.** `upload_no_base_image_of_an_activation_that_is_lost`.
 

@@ -16,7 +16,10 @@ For a log of 0.4.0, which does not record what has expired, a region restore bef
 
 **Cost.** One more object per stream, and one more sequential request in a round that starts streams.
 
-**Remains, in archives of 0.4.0.** Each state has the same objects as a correct archive. Without a key, it is that of a staged database. Without an end,
+**In archives of 0.4.0,** an open stream without a key has the objects of a staged database. An aborted restore gets an end, so only one that was running
+at the last upload looks like that. A region restore now reports both, unless the name has another open stream, and exits with code 1.
+
+**Remains, in archives of 0.4.0.** Each state has the same objects as a correct archive. Without the key of a dropped database, it is that of an aborted restore. Without an end,
 it is that of a live one. Without the newest base image, and once the earlier segments have expired, it is that of an idle one. The retention is stored nowhere, and a
 horizon advances only with commits, so a time between the horizon and the retention's start equals one at which the expired database had not existed.
-`test_region_restore_without_an_object_of_release_0_4_0` shows the first three.
+`test_region_restore_without_an_object_of_release_0_4_0` shows the missing end and base image.

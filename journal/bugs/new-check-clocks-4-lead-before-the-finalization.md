@@ -12,3 +12,8 @@
 
 **What remains.** A lead that has passed before the stores were upgraded is not recorded. Segments have no wall time, and flushes also give
 nearly equal watermarks, so we did not infer periods from watermarks that stand still.
+
+**Why no fix closes that.** Let a wrong clock advance a shard of 0.4.0 to the time L, and let it commit and upload once before the real time reaches L. In a
+second run the clocks are right, and the shard is idle until it commits and uploads at L. Both leave one segment with the same times, and later
+uploads overwrite the head. A restore to a date before L must fail in the first run, and succeed without that commit in the second, as the manual of 0.4.0 promises
+for an idle database. Modification times would differ, but a copy of the archive changes them. A lead with several uploads could be guessed from their watermarks; that is not built.

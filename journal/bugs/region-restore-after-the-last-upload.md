@@ -8,4 +8,10 @@
 - **Rejected.** Requiring every open log to reach the time fails for ever after the loss of a shard or a cluster, whose logs stay open.
 - **Test.** `test_region_restore_times.py`.
 - **Cost.** A region that is lost within seconds of adding a shard is restored with exit code 1.
-- **Open.** The logs of a successor cluster at the same URL count too, and so do those of a lost shard if no time is given, so they can hide a shard that was behind.
+- **Second fix.** The logs of a successor at the same URL counted too, and one log sufficed in an archive of 0.4.0. Now each cluster's logs are compared with its own
+  number of shards, and each new log has the object `started`. A cluster whose logs all end before the time counts as lost only if another one had started by
+  then, and reaches it. Without a number of shards, every open log must reach the time.
+- **Its cost.** One object per log. After the loss of a shard or a cluster under 0.4.0, a restore to a later time restores everything and exits with code 1.
+  That ends for the times that a finalized cluster has uploaded.
+- **Open.** Without `--at`, the logs of a lost shard or cluster can hide a shard that has never uploaded. A cluster that runs beside another one at the same URL
+  counts as lost during an outage of all its uploads.

@@ -74,8 +74,15 @@ def test_region_restore_beyond_the_retention_of_release_0_4_0(tmp_path: Path) ->
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("An archive of 0.4.0 does not show that it has lost an object")
-@pytest.mark.parametrize("lost_object", ["key", "end", "base", "control"])
+@pytest.mark.parametrize(
+    "lost_object",
+    [
+        "key",
+        pytest.param("end", marks=pytest.mark.known_issue("An archive of 0.4.0 does not show that it has lost an end")),
+        pytest.param("base", marks=pytest.mark.known_issue("An archive of 0.4.0 does not show a lost base image")),
+        "control",
+    ],
+)
 def test_region_restore_without_an_object_of_release_0_4_0(tmp_path: Path, lost_object: str) -> None:
     archive = ArchiveDirectory(tmp_path)
     with run_cluster([HOME], ARGUMENTS, binary=os.environ["HEARTHDB_0_4_0"]) as source:

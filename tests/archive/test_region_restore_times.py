@@ -37,7 +37,6 @@ def test_region_restore_has_the_databases_of_its_time_or_fails(tmp_path: Path, i
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("The logs of a successor cluster hide a shard that had stopped uploading")
 @with_trigger
 def test_region_restore_beside_the_logs_of_a_successor(tmp_path: Path, is_triggered: bool) -> None:
     """The same outage, and the new cluster archives at that URL before its restore. The control does not."""
@@ -100,7 +99,6 @@ def has_shard_count(cluster: Cluster, archive: ArchiveDirectory, key_path: Path)
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("The logs of a successor, or an archive of 0.4.0, hide a shard that has stopped uploading")
 @pytest.mark.parametrize("case", ["successor", "previous_release", "control"])
 def test_region_restore_reports_a_hidden_shard_without_uploads(tmp_path: Path, case: str) -> None:
     """The archive lacks one shard's uploads from before its first database on. HEARTHDB_0_4_0 names that release."""

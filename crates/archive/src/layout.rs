@@ -6,6 +6,7 @@
 //! logs/LOG/head                            `LogHead`; overwritten by every upload
 //! logs/LOG/closed                          empty; exists once another log has replaced this one
 //! logs/LOG/owner                           identifies the cluster (`ownership`); since cluster version 5
+//! logs/LOG/started                         the `CommitTime` of its start; since cluster version 5
 //! logs/LOG/orphaned                        a time at which no shard wrote the log any more (`retention`)
 //! logs/LOG/undated                         ranges of commit times (`undated`); exists only after a wrong clock
 //! logs/LOG/catalog                         a Unix time and a `CatalogBackup`; in the log of the region's first data shard
@@ -36,6 +37,7 @@ pub(crate) const EXPIRED_DIRECTORY: &str = "expired";
 pub(crate) const CATALOG_OBJECT: &str = "catalog";
 pub(crate) const OWNER_OBJECT: &str = "owner";
 pub(crate) const SCHEMAS_OBJECT: &str = "schemas";
+pub(crate) const STARTED_OBJECT: &str = "started";
 pub(crate) const USERS_DIRECTORY: &str = "users";
 /// The values of `HA`.
 pub(crate) const PARTITION_COUNT: u64 = 256;

@@ -34,6 +34,7 @@ mod state;
 mod stream_order;
 mod undated;
 mod upload;
+mod upload_progress;
 mod user_pages;
 
 pub use archiver::{Archiver, CopyChange, CopyChangeRows, CopyPage, ListedCopy, ShardClock, ShardFormat};

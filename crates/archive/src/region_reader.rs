@@ -4,8 +4,8 @@ use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::error::{ArchiveError, Result};
 use crate::history::{History, Stream, format_time, read_streams};
 use crate::layout::{
-    CATALOG_OBJECT, EndReason, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_database_path,
-    build_partition_path,
+    CATALOG_OBJECT, EndReason, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, STARTED_OBJECT, StreamObject, StreamObjects,
+    StreamPath, build_database_path, build_partition_path,
 };
 use crate::object_store::{Bucket, ObjectStoreFactory};
 use crate::ownership::LogOwners;
@@ -13,6 +13,7 @@ use crate::restore::{RestoreReader, RestoreSource};
 use crate::retention::{list_logs, read_expired_time, read_log_objects, split_results};
 use crate::siblings::{Siblings, select_locations};
 use crate::undated::{UndatedPeriods, read_undated_periods};
+use crate::upload_progress::{UploadProgress, describe_missing_logs, explain_late_uploads};
 use crate::user_pages::{build_placeholder_user, list_pages, read_page};
 use hearthdb_base::{CommitTime, DatabaseId};
 use hearthdb_protocol::archive::{LogId, RegionArchive, RestorePlan, RestorePoint, SecretKey};
@@ -58,6 +59,7 @@ pub struct RegionReader {
     expired_time: CommitTime,
     /// The data shards that the region had at the newest copy of its schemas. Release 0.4.0 does not record them.
     shard_count: Option<usize>,
+    clusters: Vec<UploadProgress>,
     /// The copies that the clusters which have used the archive have left, the newest first.
     catalogs: Vec<(LogId, CatalogBackup)>,
     owners: LogOwners,
@@ -103,6 +105,10 @@ impl RegionReader {
         let mut listings = BTreeSet::new();
         let newest_copy = schema_copies.values().max_by_key(|(time_ms, _)| *time_ms);
         let shard_count = newest_copy.map(|(_, backup)| backup.shard_count);
+        let shard_counts = schema_copies.iter().map(|(log, (time_ms, backup))| (*log, (*time_ms, backup.shard_count)));
+        let (start_times, _) = split_results(read_log_objects(&bucket, &logs, STARTED_OBJECT)?);
+        let clusters =
+            UploadProgress::list_clusters(&owners, &heads, &closed_logs, &start_times, &shard_counts.collect());
         for (log, (time_ms, SchemaBackup { schemas, archives, .. })) in schema_copies {
             listings.insert(archives.into_iter().map(|archive| (archive.url, archive.region)).collect());
             let (catalog_time_ms, catalog) = catalogs.entry(log).or_default();
@@ -128,6 +134,7 @@ impl RegionReader {
             undated_periods: read_undated_periods(&bucket, heads.clone(), Some(now_ms))?,
             expired_time,
             shard_count,
+            clusters,
             catalogs: catalogs
                 .into_iter()
                 .map(|(log, (_, backup))| (log, CatalogBackup { log: Some(log), ..backup }))
@@ -161,18 +168,14 @@ impl RegionReader {
         }
     }
 
-    /// A shard may have created databases after its last upload. The archive also has the logs of lost shards and
-    /// clusters, which rightly end early, so only the number of those that reach `point` tells.
+    /// A shard may have created databases after its last upload.
     fn explain_missing_uploads(&self, point: RestorePoint) -> Option<String> {
-        let open_heads = self.heads.iter().filter(|(log, _)| !self.closed_logs.contains(log));
-        let mut times_ms = Vec::from_iter(open_heads.map(|(_, head)| head.watermark.to_unix_ms() - 1));
-        times_ms.sort_unstable_by_key(|time_ms| std::cmp::Reverse(*time_ms));
-        if let Some(shard_count) = self.shard_count.filter(|count| *count > times_ms.len()) {
-            return Some(format!("only {} of the region's {shard_count} shards have uploaded", times_ms.len()));
+        let log_count = self.heads.keys().filter(|log| !self.closed_logs.contains(log)).count();
+        match (self.shard_count.filter(|count| *count > log_count), point) {
+            (Some(shard_count), _) => Some(describe_missing_logs(log_count, shard_count)),
+            (None, RestorePoint::Time(time_ms)) => explain_late_uploads(&self.clusters, time_ms),
+            (None, _) => None,
         }
-        let last_time_ms = *times_ms.get(self.shard_count.unwrap_or(1).saturating_sub(1))?;
-        matches!(point, RestorePoint::Time(time_ms) if time_ms > last_time_ms)
-            .then(|| format!("the archive has no commits after {} of at least one shard", format_time(last_time_ms)))
     }
 
     /// Returns no page for a copy that has only schemas: a cluster has at least one user.
@@ -245,7 +248,7 @@ impl RegionReader {
         let partition_path = build_partition_path(partition);
         let objects = StreamObjects::group_paths(&self.bucket.store.list_objects(&partition_path)?);
         let load_streams = |objects| Stream::load_streams(&self.bucket, &self.archive, objects, &self.heads);
-        let mut databases = Vec::new();
+        let mut databases = self.list_keyless_databases(&objects, point);
         let mut streams = match load_streams(objects.clone()) {
             Err(ArchiveError::Corrupt { .. }) => {
                 let mut streams = Vec::new();
@@ -271,6 +274,35 @@ impl RegionReader {
             databases.extend(state.map(|state| ArchivedDatabase { name, state }));
         }
         Ok(databases)
+    }
+
+    /// Release 0.4.0 writes no receipt of a key, so an open stream without one may be a staged database, or have lost it.
+    fn list_keyless_databases(
+        &self,
+        objects: &BTreeMap<StreamPath, StreamObjects>,
+        point: RestorePoint,
+    ) -> Vec<ArchivedDatabase> {
+        let is_open = |(path, objects): &(&StreamPath, &StreamObjects)| {
+            objects.find_end().is_none() && !self.closed_logs.contains(&path.log)
+        };
+        let has_started =
+            |time: CommitTime| !matches!(point, RestorePoint::Time(time_ms) if time.to_unix_ms() > time_ms);
+        let open_streams = Vec::from_iter(objects.iter().filter(is_open));
+        let groups = open_streams.chunk_by(|left, right| left.0.directory == right.0.directory);
+        let keyless_streams =
+            groups.filter(|group| !group.iter().any(|(_, objects)| objects.is_published())).filter_map(|group| {
+                group.iter().find(|(path, objects)| {
+                    !self.owners.has_owner(path.log) && objects.iterate_bases().any(has_started)
+                })
+            });
+        let build_database = |(path, _): &(&StreamPath, &StreamObjects)| {
+            let cause = format!(
+                "the archive has its copy, but not {}; either that object is lost, or a restore of the database was unfinished",
+                path.build_path(StreamObject::Key)
+            );
+            ArchivedDatabase { name: path.directory.clone(), state: Err(ArchiveError::NotCovered(cause)) }
+        };
+        keyless_streams.map(build_database).collect()
     }
 
     /// Like `History::find_superseded_stream`, but a closed log has ended at a gap and not by a loss.

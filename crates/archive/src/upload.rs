@@ -6,7 +6,7 @@
 use crate::base_image::{BasePosition, BaseWriter};
 use crate::crypto::Nonces;
 use crate::error::Result;
-use crate::layout::{Descriptor, EndReason, Origin, StreamObject, StreamPath, build_log_path};
+use crate::layout::{Descriptor, EndReason, Origin, STARTED_OBJECT, StreamObject, StreamPath, build_log_path};
 use crate::object_store::{Bucket, PutMode};
 use crate::ownership::store_writer;
 use crate::record::put_field;
@@ -107,6 +107,12 @@ impl Upload {
         let id = self.log.id;
         if let Some(history_nonces) = &self.owner_nonces {
             store_writer(bucket, &mut self.nonces, &[&[id], &self.log.closed_logs[..]].concat(), history_nonces)?;
+            // The first period starts with the log.
+            if self.log.period.sequence == 0 {
+                let path = build_log_path(id, STARTED_OBJECT);
+                let object = bucket.seal_value(&mut self.nonces, path, &self.log.period.time);
+                bucket.store.put_objects(vec![object], PutMode::Overwrite)?;
+            }
         }
         let closed_logs = self.log.closed_logs.iter();
         let markers = closed_logs.map(|log| bucket.seal_value(&mut self.nonces, build_log_path(*log, "closed"), &()));

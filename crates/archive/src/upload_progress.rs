@@ -1,0 +1,101 @@
+//! Tells whether every shard that may have created databases before a time has uploaded up to that time.
+//!
+//! An archive also has the open logs of lost shards and clusters, which rightly end early. So each cluster is judged by the
+//! number of its own logs that reach the time, and counts as lost only if another one had started by then.
+
+use crate::history::format_time;
+use crate::layout::LogHead;
+use crate::ownership::LogOwners;
+use hearthdb_base::CommitTime;
+use hearthdb_protocol::archive::LogId;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The logs of one cluster, or all those whose writer is unknown.
+#[derive(Debug)]
+pub(crate) struct UploadProgress {
+    /// The last archived time of each open log, the latest first. Never empty.
+    last_times_ms: Vec<i64>,
+    /// Release 0.4.0 does not record it, so there every open log may be that of a running shard.
+    shard_count: Option<usize>,
+    /// 0 if that is unknown.
+    start_time_ms: i64,
+}
+
+impl UploadProgress {
+    /// `shard_counts` has each count with the time of its upload.
+    pub fn list_clusters(
+        owners: &LogOwners,
+        heads: &BTreeMap<LogId, LogHead>,
+        closed_logs: &BTreeSet<LogId>,
+        start_times: &BTreeMap<LogId, CommitTime>,
+        shard_counts: &BTreeMap<LogId, (i64, usize)>,
+    ) -> Vec<Self> {
+        let has_no_writer = |log| owners.is_written_by(log, &[]).is_none();
+        let is_same_cluster =
+            |log, other| owners.has_same_writer(log, other) || (has_no_writer(log) && has_no_writer(other));
+        let mut open_logs = Vec::from_iter(heads.keys().copied().filter(|log| !closed_logs.contains(log)));
+        let mut clusters = Vec::new();
+        while let Some(&first_log) = open_logs.first() {
+            let is_own = |log: &LogId| is_same_cluster(*log, first_log);
+            let own_logs = open_logs.extract_if(.., |log| is_own(log));
+            let mut last_times_ms = Vec::from_iter(own_logs.map(|log| heads[&log].watermark.to_unix_ms() - 1));
+            last_times_ms.sort_unstable_by_key(|time_ms| std::cmp::Reverse(*time_ms));
+            let newest_count = shard_counts.iter().filter(|(log, _)| is_own(log)).map(|(_, count)| *count).max();
+            let get_start_ms = |log| start_times.get(log).map_or(0, |time| time.to_unix_ms());
+            clusters.push(Self {
+                last_times_ms,
+                shard_count: newest_count.map(|(_, count)| count),
+                start_time_ms: heads.keys().filter(|log| is_own(log)).map(get_start_ms).min().unwrap_or(0),
+            });
+        }
+        clusters
+    }
+
+    fn explain_lag(&self, time_ms: i64) -> Option<String> {
+        let (log_count, shard_count) = (self.last_times_ms.len(), self.shard_count.unwrap_or(self.last_times_ms.len()));
+        let Some(&last_time_ms) = self.last_times_ms.get(shard_count.saturating_sub(1)) else {
+            return Some(describe_missing_logs(log_count, shard_count));
+        };
+        (time_ms > last_time_ms)
+            .then(|| format!("the archive has no commits after {} of at least one shard", format_time(last_time_ms)))
+    }
+}
+
+pub(crate) fn describe_missing_logs(log_count: usize, shard_count: usize) -> String {
+    format!("only {log_count} of the region's {shard_count} shards have uploaded")
+}
+
+/// Returns why the archive may lack databases that `clusters` have created before `time_ms`.
+pub(crate) fn explain_late_uploads(clusters: &[UploadProgress], time_ms: i64) -> Option<String> {
+    let started_clusters = clusters.iter().filter(|cluster| cluster.start_time_ms <= time_ms);
+    let is_running = |cluster: &&UploadProgress| cluster.last_times_ms[0] >= time_ms;
+    match started_clusters.clone().any(|cluster| is_running(&cluster)) {
+        true => started_clusters.filter(is_running).find_map(|cluster| cluster.explain_lag(time_ms)),
+        false => started_clusters.max_by_key(|cluster| cluster.last_times_ms[0])?.explain_lag(time_ms),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_cluster(start_time_ms: i64, last_times_ms: &[i64], shard_count: Option<usize>) -> UploadProgress {
+        UploadProgress { last_times_ms: last_times_ms.to_vec(), shard_count, start_time_ms }
+    }
+
+    fn list_complete_times(clusters: &[UploadProgress]) -> Vec<i64> {
+        (15..70).step_by(10).filter(|time_ms| explain_late_uploads(clusters, *time_ms).is_none()).collect()
+    }
+
+    #[test]
+    fn count_a_successor_only_from_its_start() {
+        let clusters = [build_cluster(0, &[30, 20], Some(2)), build_cluster(40, &[60, 60], Some(2))];
+        assert_eq!(list_complete_times(&clusters), [15, 45, 55]);
+    }
+
+    #[test]
+    fn ignore_the_log_of_a_lost_shard_only_with_a_shard_count() {
+        assert_eq!(list_complete_times(&[build_cluster(0, &[40, 40, 20], Some(2))]), [15, 25, 35]);
+        assert_eq!(list_complete_times(&[build_cluster(0, &[40, 40, 20], None)]), [15]);
+    }
+}
