@@ -144,9 +144,6 @@ def test_catalog_leader_beside_a_region_without_quorum(small_cluster: Cluster, i
     assert_promise(poll_until(drop_user, 40), f"dropUser gives {statuses[-1]}")
 
 
-@pytest.mark.known_issue(
-    "All catalog nodes restart after `init --catalog`, one on its disk from before", is_deterministic=False
-)
 @pytest.mark.cluster_settings(arguments=(f"--set=storage.erasure_deadline_seconds={ERASURE_DEADLINE_S}",))
 def test_old_catalog_disk_with_a_truncated_restart(small_cluster: Cluster, is_triggered: bool, tmp_path: Path) -> None:
     """A catalog node on its disk from before `init --catalog` exits, and does not replace the state of the other two.
