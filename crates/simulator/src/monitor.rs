@@ -14,6 +14,8 @@ use std::rc::Rc;
 const SAMPLE_INTERVAL: u64 = 100 * MILLISECOND;
 /// A replica that has not applied what was committed this many samples ago lags.
 const MAX_LAG_SAMPLE_COUNT: usize = 5;
+/// So does one whose log has had an uncommitted entry for this many samples. It must keep that, perhaps with a move's part.
+const MAX_UNCOMMITTED_SAMPLE_COUNT: usize = 20;
 
 /// Since when a node has run one process on a working disk, with replicas that have leaders and do not lag.
 #[derive(Clone, Copy, Default)]
@@ -37,6 +39,7 @@ fn is_running_normally(node: &Node, now: u64) -> bool {
 pub async fn monitor_replicas(simulation: Rc<Simulation>, erasure_deadline: Option<u64>) {
     let mut terms = BTreeMap::<ShardId, u64>::new();
     let mut commit_indexes = BTreeMap::<ShardId, Vec<u64>>::new();
+    let mut last_indexes = BTreeMap::<(ShardId, NodeIndex), Vec<u64>>::new();
     let mut healths = BTreeMap::<NodeIndex, Health>::new();
     loop {
         simulation.sleep_for(SAMPLE_INTERVAL).await;
@@ -56,6 +59,14 @@ pub async fn monitor_replicas(simulation: Rc<Simulation>, erasure_deadline: Opti
             let min_index = indexes[indexes.len().saturating_sub(MAX_LAG_SAMPLE_COUNT + 1)];
             let is_lagging = |status: &GroupStatus| status.leader.is_none() || status.applied_index < min_index;
             lagging_nodes.extend(replicas.iter().filter(|(_, status)| is_lagging(status)).map(|(node, _)| *node));
+            for (node, status) in replicas {
+                let indexes = last_indexes.entry((*shard, *node)).or_default();
+                indexes.push(status.last_index);
+                let earlier_index = indexes.iter().rev().nth(MAX_UNCOMMITTED_SAMPLE_COUNT).copied().unwrap_or(0);
+                if status.commit_index < earlier_index.min(status.last_index) {
+                    lagging_nodes.insert(*node);
+                }
+            }
         }
         let Some(deadline) = erasure_deadline else { continue };
         let nodes = simulation.get_world().find_nodes(|_| true);
