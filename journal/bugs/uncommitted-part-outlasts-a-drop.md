@@ -7,3 +7,5 @@
 - **Why no fix is possible.** A replica cannot tell an uncommitted entry from one that a majority has stored, so it must keep it. The simulator's runs without a quorum check that it does.
 - **Change.** The guarantee now names a move's target without a quorum. The check of healthy stores counted a shard with a leader as one with a quorum. It now restarts
   a store's deadline while that has had an uncommitted entry for 2 s. The checks at the end of a run are unchanged.
+- **Cost.** That check is weaker: it restarts the deadline of all of the store's markers, not only of the moving database's. Half of the runs still check committed data beside
+  uncommitted entries. A second reader accepted the change.
