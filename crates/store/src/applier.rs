@@ -84,6 +84,9 @@ impl Applier {
         receiver: &SnapshotReceiver,
         role: Role,
     ) -> bool {
+        // A paused shard announces no further commit, so nothing else schedules it once it leads.
+        self.pending_shards
+            .extend(self.paused_shards.extract_if(.., |shard| !receiver.is_awaiting_repair(host, *shard)));
         if self.pending_shards.is_empty() {
             return false;
         }
@@ -96,8 +99,6 @@ impl Applier {
         };
         let deadline = context.get_time() + BUDGET_DURATION;
         let mut budget = Budget { max_bytes, used_bytes: 0, deadline, is_exhausted: false };
-        self.pending_shards
-            .extend(self.paused_shards.extract_if(.., |shard| !receiver.is_awaiting_repair(host, *shard)));
         for _ in 0..self.pending_shards.len() {
             let Some(shard) = self.pending_shards.pop_front_if(|_| !budget.is_exhausted) else { break };
             if receiver.is_awaiting_repair(host, shard) {
