@@ -6,7 +6,7 @@ import os
 import pytest
 
 from faults.disk_faults import ManagedNode, wait_until_ready
-from harness import Cluster, assert_promise, wait_until
+from harness import Cluster, Document, assert_promise, wait_until
 from markers import with_trigger
 
 
@@ -21,7 +21,7 @@ def corrupt_marker(node: ManagedNode, marker: bytes) -> None:
         path.write_bytes(path.read_bytes().replace(marker, marker[::-1]))
 
 
-def read_catalog_replicas(cluster: Cluster) -> dict:
+def read_catalog_replicas(cluster: Cluster) -> dict[str, Document]:
     return {replica["node"]: replica for replica in cluster.client.admin.command("describeCatalog")["replicas"]}
 
 
