@@ -9,9 +9,9 @@ from pymongo.client_session import ClientSession
 
 from faults.disk_faults import ManagedNode, RateLimitedLink, wait_until_ready
 from faults.network import PROXY_PORT_OFFSET
-from harness import REGIONS, Cluster, assert_promise, require_condition
+from harness import REGIONS, Cluster, Database, assert_promise, require_condition
 from loops import run_loops
-from outcomes import capture_status
+from outcomes import Failure, capture_status
 
 SOURCE_REGION, TARGET_REGION = REGIONS[:2]
 LINK_BYTES_PER_SECOND = 4e6
@@ -74,3 +74,31 @@ def test_move_beside_bursts_and_an_open_transaction(
         status = capture_status(database.client.admin.command, "moveDatabase", database.name, toRegion=TARGET_REGION)
     assert_promise(status == "ok", f"the move failed with {status}")
     assert [document["body"] for document in database.attachments.find().sort("_id")] == bodies
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A move fails beside transactions that use 70% of its link in bursts", is_deterministic=False)
+@pytest.mark.cluster_settings(region_count=2)
+@pytest.mark.parametrize("interval_s", [1.5, 6], ids=["trigger", "control"])
+def test_moves_beside_bursts_of_transactions(small_cluster: Cluster, interval_s: float) -> None:
+    """Six moves succeed if transactions write in bursts at about 70% of the link's speed, or in the control at 30%."""
+    limit_link_to_target(small_cluster)
+
+    def move_beside_bursts(database: Database) -> str | Failure:
+        def replace_attachments(session: ClientSession) -> None:
+            bodies = (os.urandom(DOCUMENT_BYTES) for _ in range(BURST_DOCUMENT_COUNT))
+            requests = [ReplaceOne({"_id": index}, {"body": body}, upsert=True) for index, body in enumerate(bodies)]
+            database.attachments.bulk_write(requests, session=session)
+            time.sleep(1)
+
+        with (
+            database.client.start_session() as session,
+            run_loops([lambda: session.with_transaction(replace_attachments)], interval_s),
+        ):
+            return capture_status(admin.command, "moveDatabase", database.name, toRegion=TARGET_REGION)
+
+    admin = small_cluster.connect_client(socketTimeoutMS=None).admin
+    for index in range(6):
+        status = move_beside_bursts(small_cluster.create_named_database(f"user_{index}"))
+        require_condition(status == "ok" or getattr(status, "code", None) == 117, f"the only error is 117: {status}")
+        assert_promise(status == "ok", f"move {index} failed with {status}")

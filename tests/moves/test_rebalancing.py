@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 from collections import Counter, defaultdict
 from datetime import datetime
 from pathlib import Path
@@ -11,8 +12,11 @@ from pymongo.errors import OperationFailure
 
 from archives import FAST_UPLOADS, mark_time, read_state, restore_copy, wait_for_archive
 from counter_writers import increment_counter, read_counter, run_counter_writers
-from harness import Cluster, Database, open_cluster, run_cluster, run_hearthdb, wait_until
-from region_helpers import REGION, create_databases, list_stores, run_region, wait_for_layout
+from faults.fronts import find_leader
+from harness import Cluster, Database, assert_promise, open_cluster, poll_until, run_cluster, run_hearthdb, wait_until
+from loops import run_loops
+from markers import with_trigger
+from region_helpers import REGION, count_data_leaders, create_databases, list_stores, run_region, wait_for_layout
 
 SETTINGS = ("placement.rebalance_delay_ms=3000", "placement.min_rebalance_requests_per_second=50")
 MOVE_METRIC = "hearthdb_catalog_rebalanced_databases_total"
@@ -157,3 +161,25 @@ def test_override_on_a_disk_from_before_a_move_loses_no_database(tmp_path: Path)
         assert [increment_counter(database) for database in databases] == [1] * 6
         for database in databases:
             database.command("dropDatabase")
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("Rebalancing does not start while leaders keep changing", is_deterministic=False)
+@with_trigger
+def test_hot_shard_gives_up_databases_beside_elections(is_triggered: bool) -> None:
+    """A store that does not lead the hot shard is paused for 1.5 s every 8 s. Control: it is not paused."""
+    with run_region(*SETTINGS, "placement.rebalance_delay_ms=10000") as cluster:
+        databases = create_on_one_shard(cluster, 6)
+        wait_for_layout(cluster, lambda shards: len(count_data_leaders(shards)) == 3, "each store leads a data shard")
+        hot_store = find_leader(cluster, databases[0].name)
+        paused_store = next(store for store in list_stores(cluster) if store != hot_store)
+
+        def cause_elections() -> None:
+            if is_triggered:
+                cluster.pause_node(paused_store)
+                time.sleep(1.5)
+                cluster.resume_node(paused_store)
+
+        with run_loops([cause_elections], interval_s=6.5), run_counter_writers(databases):
+            has_started = poll_until(lambda: cluster.sum_metric(MOVE_METRIC, "catalog"), 60, interval_s=1)
+        assert_promise(has_started, "no database has left the hot shard in 60 s")

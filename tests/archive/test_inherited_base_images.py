@@ -1,0 +1,99 @@
+"""Base images that release 0.4.0 has uploaded for a lost activation. Needs `cc`, and that release in HEARTHDB_0_4_0."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from archives import FAST_UPLOADS, mark_time, restore_copy, wait_for_archive
+from control import wait_for_moves
+from faults.machines import Machine
+from faults.network import PROXY_PORT_OFFSET, ProxiedNetwork
+from harness import BINARY_PATH, Cluster, Database, assert_promise, open_cluster, require_condition, wait_until
+from markers import with_trigger
+from outcomes import capture_outcome
+from scenarios.archived_regions import HOME, OTHER_REGION, SMALL_CLUSTER, ArchiveDirectory
+from scenarios.upgraded_clusters import finalize_upgrade
+
+# With one move per interval, some are always between the target's seal and its activation.
+DATABASE_COUNT, MOVE_INTERVAL_S = 100, 0.02
+# A restore selects the newest image, so the lost one matters only if its time follows that of the next leader's.
+CLOCK_OFFSET_S = 4
+
+
+def restart_with_clock_shim(cluster: Cluster, network: ProxiedNetwork, name: str) -> Machine:
+    def is_leader() -> bool:
+        shards = cluster.client.admin.command("describeRegion", OTHER_REGION)["shards"][2:]
+        return not any(shard.get("waitingFor") for shard in shards) and name in {shard["leader"] for shard in shards}
+
+    store = Machine(cluster, name)
+    network.processes[name].terminate()
+    network.processes[name].wait()
+    ports = network.peer_ports.items()
+    store.start(*(f"--set=peer_addresses.{peer}=127.0.0.1:{port + PROXY_PORT_OFFSET}" for peer, port in ports))
+    wait_until(store.is_ready, f"{name} is ready")
+    wait_until(is_leader, f"{name} leads a data shard")
+    return store
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A failover under 0.4.0 leaves a base image that cannot be opened", is_deterministic=False)
+@with_trigger
+def test_restore_after_a_failover_during_arrivals_under_release_0_4_0(tmp_path: Path, is_triggered: bool) -> None:
+    """After the upgrade, each moved database can be restored to a time that follows its move.
+
+    One store of the target loses its links to the others, and its clock advances. Control: the moves have ended.
+    """
+    arguments = [*SMALL_CLUSTER, *FAST_UPLOADS, "--rtt-ms", "200-200"]
+    binary = os.environ["HEARTHDB_0_4_0"]
+    with (
+        open_cluster(tmp_path / "cluster", [HOME, OTHER_REGION], arguments, None, True, binary) as cluster,
+        ThreadPoolExecutor(DATABASE_COUNT) as executor,
+    ):
+        network, admin = ProxiedNetwork(cluster), cluster.client.admin
+        names = [store.name for store in cluster.list_nodes("store", OTHER_REGION)]
+        store = restart_with_clock_shim(cluster, network, names[0])
+        ArchiveDirectory(tmp_path).configure_region(cluster, OTHER_REGION)
+        databases = [cluster.client[f"user_{index}"] for index in range(DATABASE_COUNT)]
+        admin.command("createDatabases", [database.name for database in databases], region=HOME)
+        list(executor.map(lambda database: database.entries.insert_one({"_id": 1}), databases))
+        wait_for_archive(cluster.client[f"probe_{OTHER_REGION}"], mark_time())
+
+        def move_database(index: int) -> None:
+            time.sleep(index * MOVE_INTERVAL_S)
+            admin.command("moveDatabase", databases[index].name, toRegion=OTHER_REGION)
+
+        moves = [executor.submit(move_database, index) for index in range(DATABASE_COUNT)]
+        for move in moves[:1] if is_triggered else moves:
+            move.result()
+        network.is_cut = lambda sender, receiver: store.name in (sender, receiver) and {sender, receiver} <= set(names)
+        store.set_wall_clock_offset(CLOCK_OFFSET_S)
+        time.sleep(2)
+        store.kill()
+        network.discard_held_bytes()
+        network.heal_links()
+        network.start_node(store.name)
+        wait_for_moves(cluster.client)
+        time.sleep(CLOCK_OFFSET_S)
+        at_time = mark_time()
+        regions = set(executor.map(lambda database: wait_for_archive(database, at_time)["region"], databases))
+        require_condition(regions == {OTHER_REGION}, "all databases have moved")
+
+        cluster.binary = str(BINARY_PATH)
+        for process in network.processes.values():
+            process.kill()
+            process.wait()
+        for name in network.nodes:
+            network.start_node(name)
+        finalize_upgrade(cluster)
+        client = cluster.connect_client(OTHER_REGION)
+
+        def restore_ids(database: Database) -> object:
+            return capture_outcome(lambda: restore_copy(client[database.name], at_time).entries.distinct("_id"))
+
+        failures = [outcome for outcome in executor.map(restore_ids, databases) if outcome != [1]]
+        is_expected = all("is damaged" in getattr(failure, "message", "") for failure in failures)
+        require_condition(is_expected, f"only damaged objects fail a restore, but {failures=}")
+        assert_promise(not failures, f"{len(failures)} restores failed, such as {failures[:1]}")
