@@ -122,3 +122,14 @@ def test_refused_statements_do_not_delay_a_large_write(cluster: Cluster, is_trig
     """3,000 connections, or 30, repeat a `find` of 47 KB on a database that their user may not read."""
     message = encode_message("other", {"find": "entries", "filter": {"name": {"$in": [None] * 8000}}})
     check_other_users(cluster, Load("reader", message, 3000 if is_triggered else 30))
+
+
+@with_trigger
+@pytest.mark.known_issue("Many users' bulk commands delay other users' control commands", is_deterministic=False)
+def test_bulk_commands_of_many_users_do_not_block_revocations(cluster: Cluster, is_triggered: bool) -> None:
+    """60 connections repeat 10,000 creations of one database. Each has its own user, or in the control the same."""
+    users = [f"owner_{index if is_triggered else 0}" for index in range(60)]
+    for user in set(users):
+        create_user(cluster, user, ("dbOwner", "tenant_1"))
+    command = {"createDatabases": ["tenant_1"] * 10_000, "region": REGIONS[0]}
+    check_other_users(cluster, Load(users, encode_message("admin", command), len(users)))

@@ -33,10 +33,10 @@ async def open_connection(port: int, user: str, password: str = PASSWORD) -> Con
 class Load:
     """Each of `connection_count` connections sends `message` sequentially, at most `request_count` times.
 
-    A list has one message for each connection.
+    A list has one message or user for each connection.
     """
 
-    user: str
+    user: str | list[str]
     message: bytes | list[bytes]
     connection_count: int
     request_count: int = 100_000
@@ -88,7 +88,8 @@ def run_load(port: int, load: Load, probes: list[Probe], duration_s: float, dela
 
     async def run_connections() -> None:
         probe_connections = [await open_connection(port, probe.user, probe.password) for probe in probes]
-        load_connections = [await open_connection(port, load.user) for _ in range(load.connection_count)]
+        users = load.user if isinstance(load.user, list) else [load.user] * load.connection_count
+        load_connections = [await open_connection(port, user) for user in users]
         tasks = [asyncio.create_task(load.send_requests(connection)) for connection in load_connections]
         await asyncio.sleep(delay_s)
         pairs = zip(probes, probe_connections, strict=True)
