@@ -125,6 +125,7 @@ def test_refused_statements_do_not_delay_a_large_write(cluster: Cluster, is_trig
 
 
 @with_trigger
+@pytest.mark.exclusive
 @pytest.mark.known_issue("Many users' bulk commands delay other users' control commands", is_deterministic=False)
 def test_bulk_commands_of_many_users_do_not_block_revocations(cluster: Cluster, is_triggered: bool) -> None:
     """60 connections repeat 10,000 creations of one database. Each has its own user, or in the control the same."""
