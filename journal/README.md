@@ -189,7 +189,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Trying to break the last fixes](testing/breaking-the-fixes.md): an override that dropped a live store's commits, and what held.
 - [Two races in a test of sole voters](testing/sole-voter-test-races.md): a setup that finished before the peers were learners.
 - [A final read before late messages](testing/final-read-before-late-messages.md): the simulator read the state while a duplicated write was in flight.
-- [20,000 seeds before release 0.4.0](testing/final-seeds.md): the bugs that 3,000 seeds had missed, and three seeds that still fail.
+- [Simulator seeds before releases 0.4.0 and 0.5.0](testing/final-seeds.md): the bugs that 3,000 seeds had missed, later batches, and the exclusive tests.
 - [Finding silent differences from MongoDB](testing/unusual-arguments.md): enumerating what the grammar leaves out.
 - [Renaming by script, and assertions](testing/names-and-assertions.md): the old and new names, and which invariants are checked.
 - [The hard cases together](testing/hard-cases-together.md): every run under a memory cap, and what it showed.
