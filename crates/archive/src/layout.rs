@@ -7,6 +7,7 @@
 //! logs/LOG/closed                          empty; exists once another log has replaced this one
 //! logs/LOG/gap                             the range of commit times since the shard's previous log (`gaps`)
 //! logs/LOG/owner                           identifies the cluster (`ownership`); since cluster version 5
+//! logs/LOG/started                         the `CommitTime` of its start; since cluster version 5
 //! logs/LOG/orphaned                        a time at which no shard wrote the log any more (`retention`)
 //! logs/LOG/undated                         ranges of commit times (`undated`); exists only after a wrong clock
 //! logs/LOG/catalog                         a Unix time and a `CatalogBackup`; in the log of the region's first data shard
@@ -38,6 +39,7 @@ pub(crate) const CATALOG_OBJECT: &str = "catalog";
 pub(crate) const GAP_OBJECT: &str = "gap";
 pub(crate) const OWNER_OBJECT: &str = "owner";
 pub(crate) const SCHEMAS_OBJECT: &str = "schemas";
+pub(crate) const STARTED_OBJECT: &str = "started";
 pub(crate) const USERS_DIRECTORY: &str = "users";
 /// The values of `HA`.
 pub(crate) const PARTITION_COUNT: u64 = 256;

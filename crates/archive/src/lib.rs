@@ -35,6 +35,7 @@ mod state;
 mod stream_order;
 mod undated;
 mod upload;
+mod upload_progress;
 mod user_pages;
 
 pub use archiver::{Archiver, CopyChange, CopyChangeRows, CopyPage, ListedCopy, ShardClock, ShardFormat};
