@@ -11,7 +11,7 @@ from harness import generate_name, run_cluster, wait_until
 from node_status import get_unreadiness
 from region_helpers import REGION
 
-SHUTDOWN_IN_PROGRESS = 91
+NOT_PRIMARY_OR_SECONDARY = 13436
 
 
 class FailureRecorder(monitoring.CommandListener):
@@ -50,4 +50,4 @@ def test_driver_retries_a_control_command_on_another_front(command_name: str) ->
             os.kill(front.pid, signal.SIGTERM)
             wait_until(lambda: "shutting down" in (get_unreadiness(cluster, front.name) or ""), "the front is stopping")
             assert client.admin.command(command)["region"] == REGION
-            assert recorder.codes == [SHUTDOWN_IN_PROGRESS]
+            assert recorder.codes == [NOT_PRIMARY_OR_SECONDARY]

@@ -1,12 +1,11 @@
 """Checks the error of a write that is not retryable at a stopping front."""
 
 import signal
-import threading
 
 import pytest
 from pymongo import MongoClient, monitoring
 
-from faults.fronts import build_uri, connect_to_port, signal_nodes, start_second_front
+from faults.fronts import build_uri, connect_to_port, extend_drain, signal_nodes, start_second_front
 from harness import Client, Cluster, assert_promise, poll_until, require_condition
 from outcomes import capture_outcome, capture_status
 from scenarios.lost_regions import FIRST_REGION
@@ -21,27 +20,13 @@ class FrontShutdownListener(monitoring.CommandListener):
         self.cluster, self.ports = cluster, ports
         self.has_sent_signal = False
 
-    def extend_drain(self, port: int) -> None:
-        """Keep a transaction with a write active at `port`, which extends that front's drain to 10 s."""
-        client, stop_event = connect_to_port(self.cluster, port), threading.Event()
-        session, entries = client.start_session(), client.user_a.entries
-        session.start_transaction()
-        capture_status(entries.insert_one, {}, session=session)
-
-        def send_statements() -> None:
-            while not stop_event.wait(0.05) and capture_status(entries.insert_one, {}, session=session) == "ok":
-                pass
-
-        threading.Thread(target=send_statements, daemon=True).start()
-        self.cluster.cleanup.callback(stop_event.set)
-
     def started(self, event: monitoring.CommandStartedEvent) -> None:
         if event.command_name != "update" or self.has_sent_signal:
             return
         port = next(port for port in self.ports if port == event.connection_id[1])
         probe = connect_to_port(self.cluster, port, retryReads=False, serverSelectionTimeoutMS=500).user_a.entries
         poll_until(lambda: capture_status(probe.find_one) == "ok", SETUP_TIMEOUT_S)
-        self.extend_drain(port)
+        extend_drain(self.cluster, port)
         if port == self.ports[0]:
             signal_nodes(self.cluster, [f"{FIRST_REGION}-front-0"], signal.SIGTERM)
         else:

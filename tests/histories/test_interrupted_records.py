@@ -49,7 +49,7 @@ SMALL_LIMITS = (
 )
 # Matches every document, after several milliseconds.
 SLOW_FILTER = {"$expr": {"$gte": [{"$sum": {"$range": [0, {"$add": [200_000, "$_id"]}]}}, 0]}}
-EXPECTED_CODES = {-3, -2, -1, 0, 6, 43, 50, 91, 112, 133, 146, 225, 251, 261, 462, 11601, 14031}
+EXPECTED_CODES = {-3, -2, -1, 0, 6, 43, 50, 91, 112, 133, 146, 225, 251, 261, 462, 11601, 13436, 14031}
 
 
 @dataclass

@@ -5,7 +5,7 @@ from collections import Counter
 from promises.history import NO_REPLY, NOT_SENT, OK, FinalState, Operation, Request
 from promises.verdicts import Promise, Verdicts
 
-NOT_WRITTEN_CODES = (91, 112, 133, 251, 462)
+NOT_WRITTEN_CODES = (91, 112, 133, 251, 462, 13436)
 COMMAND_SPECIFIC_CODES = {(43, "getMore"), (189, "abortTransaction")}
 DOCUMENTED_CODES = (OK, NO_REPLY, NOT_SENT, 6, 50, 50940, *NOT_WRITTEN_CODES)
 

@@ -126,13 +126,12 @@ impl Node {
         }
         let metrics_tls = options.tls.clone().filter(|_| !options.metrics_address.ip().is_loopback());
         tasks.spawn(serve_http(metrics_listener, metrics_tls, state.clone(), inboxes.clone()));
-        let client_task = if options.descriptor.role == NodeRole::Front {
+        if options.descriptor.role == NodeRole::Front {
             tracing::info!(max_connection_count, descriptor_limit, "accepting clients");
-            Some(tasks.spawn(accept_clients(listener, max_connection_count, options.tls.clone(), inboxes.clone())))
+            tasks.spawn(accept_clients(listener, max_connection_count, options.tls.clone(), inboxes.clone()));
         } else {
             tasks.spawn(connector.clone().accept_peers(listener));
-            None
-        };
+        }
 
         let mut shutdown_request = pin!(shutdown_request);
         tokio::select! {
@@ -147,7 +146,6 @@ impl Node {
             error = state.wait_until_outdated() => return Err(error),
             _ = shutdown_request => tracing::info!("shutting down"),
         }
-        client_task.inspect(|task| task.abort());
         inboxes.iter().for_each(|inbox| inbox.send_command(Command::StartShutdown));
         let result = tokio::time::timeout(SHUTDOWN_TIMEOUT, workers).await;
         result.with_context(|| format!("the workers did not stop within {SHUTDOWN_TIMEOUT:?}"))?

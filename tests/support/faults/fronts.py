@@ -100,6 +100,21 @@ def connect_to_port(cluster: Cluster, port: int, **options: Any) -> MongoClient:
     return cluster.cleanup.enter_context(MongoClient(build_uri(cluster, port), **options))
 
 
+def extend_drain(cluster: Cluster, port: int) -> None:
+    """Keep a transaction with a write to `user_a` active at `port`, which extends that front's drain to 10 s."""
+    client, stop_event = connect_to_port(cluster, port), threading.Event()
+    session, entries = client.start_session(), client.user_a.entries
+    session.start_transaction()
+    capture_status(entries.insert_one, {}, session=session)
+
+    def send_statements() -> None:
+        while not stop_event.wait(0.05) and capture_status(entries.insert_one, {}, session=session) == "ok":
+            pass
+
+    threading.Thread(target=send_statements, daemon=True).start()
+    cluster.cleanup.callback(stop_event.set)
+
+
 def signal_nodes(cluster: Cluster, names: Sequence[str], signal_number: int) -> None:
     for name in names:
         os.kill(cluster.get_node(name).pid, signal_number)

@@ -20,7 +20,7 @@ from harness import Document
 # After these codes a write or a control command may have taken effect.
 UNKNOWN_CODES = {-1, 6, 50, 262, 11601, 50940}
 # A fault explains these codes for any request.
-FAULT_CODES = UNKNOWN_CODES | {-2, -3, 91, 133, 251, 391, 462}
+FAULT_CODES = UNKNOWN_CODES | {-2, -3, 91, 133, 251, 391, 462, 13436}
 SHORT_TTL_S = 4
 PROBE_TIMEOUT_S = 6
 TABLE_ID_COUNT = 14

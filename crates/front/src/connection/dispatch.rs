@@ -334,6 +334,11 @@ impl FrontWorker {
                 let message = format!("Cannot run '{name}' as the first statement of a multi-document transaction.");
                 Err(Failure::new(ErrorCode::OperationNotSupportedInTransaction, message))
             }
+            Handler::Public(_) if self.should_refuse_monitor(request, &command) => {
+                self.finish_request(request.connection);
+                self.close_connection(context, request.connection, "shutdown");
+                Ok(())
+            }
             Handler::Public(run_command) => {
                 if is_hello(name) && self.start_hello_stream(context, request, &command)? {
                     return Ok(());

@@ -2,13 +2,20 @@
 //!
 //! `ShutdownInProgress` makes a driver drop its connections to the front, which would fail the transactions that are
 //! pinned to it. So new work is held until those have ended, and only then rejected, which sends it to another front.
+//!
+//! The held requests occupy a driver's pool, so it needs new connections, also for those transactions. The front accepts
+//! them until its exit, because a driver keeps selecting a front that refuses them while its monitor stays connected.
+//!
+//! Further requests may wait in a full pool. PyMongo truncates a waiting bulk write when `ShutdownInProgress` or the exit
+//! clears that pool. So it gets a code that only ends the selection of this front, and the exit awaits those requests.
 
 use super::FrontWorker;
 use crate::commands::control::find_control_handler;
-use crate::commands::parser::Command;
+use crate::commands::parser::{Command, is_hello};
 use crate::connection::reply::ClientRequest;
 use crate::failure::{Failure, RequestKind};
 use hearthdb_base::Instant;
+use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::worker::Context;
 use std::sync::atomic::Ordering;
@@ -19,12 +26,18 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DRAIN_EXTENSION: Duration = Duration::from_secs(8);
 /// The part of `DRAIN_TIMEOUT` that is left to a transaction that had to wait for admission.
 const MIN_DRAIN_DURATION: Duration = Duration::from_millis(1500);
+/// After this time without a rejection, no more requests wait in the pools that the rejections have kept.
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_millis(250);
+/// Such requests postpone the exit by at most this long after `DRAIN_TIMEOUT`. A polling driver keeps sending new ones.
+const MAX_POOL_EXTENSION: Duration = Duration::from_secs(2);
 
 pub struct Shutdown {
     deadline: Instant,
     deferred_requests: Vec<(ClientRequest, Failure)>,
     /// The rejected statements whose replies await the registration of their transactions' aborts, which has a timeout.
     rejected_requests: Vec<ClientRequest>,
+    /// The requests that wait in a driver's pool may arrive until then.
+    min_exit_time: Instant,
     has_drain_ended: bool,
     is_complete: bool,
 }
@@ -42,6 +55,7 @@ impl FrontWorker {
             deadline,
             deferred_requests: Vec::new(),
             rejected_requests: Vec::new(),
+            min_exit_time: self.now,
             has_drain_ended: false,
             is_complete: false,
         });
@@ -51,6 +65,16 @@ impl FrontWorker {
     /// `hello` makes a driver close its idle connections, which another worker would take for lost replies.
     pub(crate) fn is_exiting(&self) -> bool {
         self.shutdown.is_some() && self.shared.serving_worker_count.load(Ordering::Acquire) == 0
+    }
+
+    /// Returns whether `request` is the handshake of a monitor, whose failure keeps a new client away from a stopping front.
+    /// A pooled connection announces its login in its handshake.
+    pub(crate) fn should_refuse_monitor(&self, request: &ClientRequest, command: &Command<'_>) -> bool {
+        let has_field = |name: &&str| matches!(command.body.get(name), Ok(Some(_)));
+        self.shutdown.is_some()
+            && request.serial == 1
+            && is_hello(command.name)
+            && !["saslSupportedMechs", "speculativeAuthenticate"].iter().any(has_field)
     }
 
     /// Returns whether `request` is new work that will be rejected, after `DRAIN_TIMEOUT` at the latest.
@@ -85,7 +109,14 @@ impl FrontWorker {
         shutdown.has_drain_ended |= is_drained || has_timed_out;
         let mut rejected_requests = std::mem::take(&mut shutdown.rejected_requests);
         if shutdown.has_drain_ended || self.now >= shutdown.deadline {
-            for (request, failure) in std::mem::take(&mut shutdown.deferred_requests) {
+            let mut deferred_requests = std::mem::take(&mut shutdown.deferred_requests);
+            for (_, failure) in
+                deferred_requests.iter_mut().filter(|(request, _)| request.driver.skips_requests_after_pool_clear)
+            {
+                failure.error.code = ErrorCode::NotPrimaryOrSecondary;
+                shutdown.min_exit_time = (self.now + POOL_IDLE_TIMEOUT).min(shutdown.deadline + MAX_POOL_EXTENSION);
+            }
+            for (request, failure) in deferred_requests {
                 self.send_failure(context, &request, failure);
                 // Requests that arrive after the drain must not postpone the exit.
                 rejected_requests.extend((!had_drain_ended).then_some(request));
@@ -95,6 +126,7 @@ impl FrontWorker {
         let Some(shutdown) = &mut self.shutdown else { return };
         if shutdown.has_drain_ended
             && rejected_requests.is_empty()
+            && self.now >= shutdown.min_exit_time
             && !std::mem::replace(&mut shutdown.is_complete, true)
         {
             self.shared.serving_worker_count.fetch_sub(1, Ordering::AcqRel);
