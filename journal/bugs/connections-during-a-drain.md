@@ -9,12 +9,12 @@
 - **Fix.** The front accepts connections until its exit. It closes one whose handshake announces no login, so a new client's monitor
   fails as before.
 - **That alone made one case worse.** With one front the held requests filled the pool, and error 91 then cleared it with its waiters:
-  304 truncated calls. So PyMongo gets 13436, which ends the selection of the front and keeps the pool. The waiters reach the front,
+  304 truncated calls. The waiting transactions of Node.js threw `MongoPoolClearedError`, with and without that fix. So both drivers get 13436, which ends the selection of the front and keeps the pool. The waiters reach the front,
   are rejected and retried whole. The exit follows 250 ms after the last such rejection, and at most 4 s after the signal for that reason.
-- **Rejected by reading the driver.** It ignores error 91 with an outdated `topologyVersion`, but its retry then returns to a sole
+- **Rejected by reading the drivers.** PyMongo ignores error 91 with an outdated `topologyVersion`, but its retry then returns to a sole
   front at once. An error of the `hello` stream clears the pool too.
 - **Test.** `tests/drivers/test_connections_during_drains.py`.
-- **Cost.** A stop with PyMongo clients takes 250 ms longer. An application whose retry fails too sees `NotPrimaryError` with 13436 instead of 91.
+- **Cost.** A stop with such clients takes 250 ms longer. An application whose retry fails too sees 13436 instead of 91.
   A load balancer that ignores `/ready` keeps sending connections to a draining front.
 - **Open.** A front that is [cut off](clients-01-drivers-select-a-stopped-front.md) still clears its clients' pools. After a pause of all stores
   for 4 s, 1 of 915 acknowledged calls was truncated. A connection that is being opened at the exit fails, as [before](k59-mixed-bulk-write-after-a-failed-connection.md).

@@ -1,6 +1,8 @@
 """Checks the connections that a driver opens to a front during its drain."""
 
+import json
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -8,7 +10,7 @@ from pymongo import InsertOne, MongoClient, UpdateOne
 from pymongo.server_description import ServerDescription
 
 from faults.fronts import build_uri, connect_to_port, extend_drain, signal_nodes, start_second_front
-from harness import Client, Cluster, assert_promise, wait_until
+from harness import PROGRAM_DIRECTORY, Client, Cluster, assert_promise, require_condition, wait_until
 from markers import with_trigger
 from outcomes import capture_status
 
@@ -79,6 +81,24 @@ def test_bulk_writes_in_a_full_pool(small_cluster: Cluster, is_triggered: bool) 
         statuses = set(executor.map(run_mixed_bulk_write, [client] * WRITER_COUNT, range(WRITER_COUNT)))
     complete_count = observer.user_a.habits.count_documents({"is_updated": True})
     assert_promise((statuses, complete_count) == ({"ok"}, WRITER_COUNT), f"{statuses=}, {complete_count=}")
+
+
+@with_trigger
+def test_node_transactions_in_a_full_pool(small_cluster: Cluster, is_triggered: bool) -> None:
+    """Node.js transactions commit, although they await the connection of a request that a draining front holds.
+
+    In the control that front keeps running.
+    """
+    small_cluster.create_named_database().entries.insert_one({})
+    uri = build_uri(small_cluster, *start_second_front(small_cluster))
+    command = ["node", str(PROGRAM_DIRECTORY / "full_pool.mjs"), uri]
+    program = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    small_cluster.cleanup.callback(program.kill)
+    require_condition(program.stdout and program.stdout.readline() == "connected\n", "the client has connected")
+    if is_triggered:
+        start_drain(small_cluster)
+    statuses = json.loads(program.communicate("\n", timeout=90)[0])
+    assert_promise(set(statuses) == {"ok"}, f"{statuses=}")
 
 
 def test_open_transaction_on_new_connections(small_cluster: Cluster) -> None:

@@ -45,6 +45,14 @@ def test_output_needs_the_write_role_and_no_transaction(cluster: Cluster, databa
     assert list(database.totals.find()) == EXPECTED_TOTALS
 
 
+def test_merge_pipeline_reads_the_variables_of_the_command(database: Database) -> None:
+    database.totals.insert_one({"_id": "run"})
+    update = [{"$set": {"outer": "$$outer", "shadowed": "$$shadowed"}}]
+    merge = {"into": "totals", "let": {"shadowed": "stage"}, "whenMatched": update}
+    database.totals.aggregate([{"$merge": merge}], let={"outer": "command", "shadowed": "command"})
+    assert database.totals.find_one() == {"_id": "run", "outer": "command", "shadowed": "stage"}
+
+
 def test_output_obeys_a_schema_and_is_atomic(cluster: Cluster) -> None:
     schema, declaration = generate_name("schema"), {"validator": {"minutes": {"$gt": 10}}}
     cluster.connect_client().admin.command("applySchema", schema, collections={"totals": declaration})

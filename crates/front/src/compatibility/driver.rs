@@ -26,8 +26,8 @@ const MIN_RESTARTING_VERSIONS: [(&str, [u32; 3]); 1] = [("nodejs", [7, 2, 0])];
 /// The drivers with an unsafe `LoginRetry`, and the first versions that are known to add no label to a login's error.
 const MIN_LOGIN_LABEL_VERSIONS: [(&str, [u32; 3]); 1] = [("PyMongo", [4, 21, 0])];
 
-/// The drivers whose bulk write can skip requests if it awaits a connection when its pool is cleared, and their first such versions.
-const MIN_SKIPPING_VERSIONS: [(&str, [u32; 3]); 1] = [("PyMongo", [4, 4, 0])];
+/// The drivers with `mishandles_pool_clear`, from the versions that also handle `NoWritesPerformed`.
+const MIN_POOL_CLEAR_VERSIONS: [(&str, [u32; 3]); 2] = [("PyMongo", [4, 4, 0]), ("nodejs", [4, 11, 0])];
 
 /// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
 const STATELESS_LIBRARY_NAMES: [&str; 13] = [
@@ -128,8 +128,9 @@ pub struct DriverProperties {
     /// first attempt may have been applied.
     pub reports_retry_rejection: bool,
     pub login_retry: LoginRetry,
-    /// A mixed bulk write that awaits a connection while the pool is cleared sends only its first request type, and succeeds.
-    pub skips_requests_after_pool_clear: bool,
+    /// If the pool is cleared while they await a connection, PyMongo's mixed bulk write succeeds with only its first request
+    /// type, and a transaction of Node.js fails without a retry.
+    pub mishandles_pool_clear: bool,
     /// Any end of a `hello` stream is an error for Node.js, which then pauses its pool for up to 10 s and fails the open
     /// transactions without a retry. If the error has an outdated `topologyVersion`, it keeps the pool and polls.
     pub needs_stale_stream_error: bool,
@@ -166,7 +167,7 @@ impl DriverProperties {
             can_resend_first_statement: has_min_version(name, version, &MIN_RESTARTING_VERSIONS) == Some(true),
             needs_early_conflicts: mapper.is_some() || has_library("Motor"),
             reports_retry_rejection: has_min_version(name, version, &MIN_LABEL_AWARE_VERSIONS) == Some(false),
-            skips_requests_after_pool_clear: has_min_version(name, version, &MIN_SKIPPING_VERSIONS) == Some(true),
+            mishandles_pool_clear: has_min_version(name, version, &MIN_POOL_CLEAR_VERSIONS) == Some(true),
             login_retry: match has_min_version(name, version, &MIN_LOGIN_LABEL_VERSIONS) {
                 None => LoginRetry::Safe,
                 Some(true) => LoginRetry::UnsafeByLabel,

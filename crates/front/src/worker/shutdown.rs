@@ -6,8 +6,8 @@
 //! The held requests occupy a driver's pool, so it needs new connections, also for those transactions. The front accepts
 //! them until its exit, because a driver keeps selecting a front that refuses them while its monitor stays connected.
 //!
-//! Further requests may wait in a full pool. PyMongo truncates a waiting bulk write when `ShutdownInProgress` or the exit
-//! clears that pool. So it gets a code that only ends the selection of this front, and the exit awaits those requests.
+//! Further requests may wait in a full pool. PyMongo and Node.js mishandle them when `ShutdownInProgress` or the exit
+//! clears that pool. So they get a code that only ends the selection of this front, and the exit awaits those requests.
 
 use super::FrontWorker;
 use crate::commands::control::find_control_handler;
@@ -110,8 +110,7 @@ impl FrontWorker {
         let mut rejected_requests = std::mem::take(&mut shutdown.rejected_requests);
         if shutdown.has_drain_ended || self.now >= shutdown.deadline {
             let mut deferred_requests = std::mem::take(&mut shutdown.deferred_requests);
-            for (_, failure) in
-                deferred_requests.iter_mut().filter(|(request, _)| request.driver.skips_requests_after_pool_clear)
+            for (_, failure) in deferred_requests.iter_mut().filter(|(request, _)| request.driver.mishandles_pool_clear)
             {
                 failure.error.code = ErrorCode::NotPrimaryOrSecondary;
                 shutdown.min_exit_time = (self.now + POOL_IDLE_TIMEOUT).min(shutdown.deadline + MAX_POOL_EXTENSION);

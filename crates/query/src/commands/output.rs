@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use hearthdb_document::path::{follow_path, validate_field_path};
 use hearthdb_document::{
-    Comparison, CowValue, Document, Filter, Predicate, Result, Scope, Selection, Update, Value, VariableDefinitions,
+    Comparison, CowValue, Document, Filter, Predicate, Result, Selection, Update, Value, VariableDefinitions,
     detach_document, parse_named_arguments, to_text,
 };
 
@@ -185,7 +185,8 @@ impl<'a> Merge<'a> {
             true => collection.and_then(|target| target.collation.as_deref()),
             false => scope.collation,
         };
-        let target = Source::without_hint(statement, collection, &Scope::new(scope.environment, collation, &variables));
+        let mut target = Source::without_hint(statement, collection, &scope.with_variables(&variables));
+        target.scope.collation = collation;
         let (mode, update) = (self.match_action.as_str(), build_update(self.match_action, result));
         let is_upsert = self.miss_action == "insert" && matches!(mode, Some("merge" | "keepExisting"));
         let match_count = match mode {

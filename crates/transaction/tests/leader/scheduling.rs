@@ -137,14 +137,26 @@ struct Transfer {
 impl Transfer {
     /// Sends the next request if the previous one has a response.
     fn advance_attempt(&mut self, shard: &mut TestShard) {
+        if self.receive_response(shard) {
+            self.send_request(shard);
+        }
+    }
+
+    /// Returns false while a request is in flight.
+    fn receive_response(&mut self, shard: &mut TestShard) -> bool {
         if let Some(caller) = self.caller {
-            let Some(response) = shard.get_response(caller) else { return };
+            let Some(response) = shard.get_response(caller) else { return false };
             match self.session.accept_response(response) {
                 DataResponse::Committed => (self.request_count, self.commit_count) = (0, self.commit_count + 1),
                 DataResponse::Aborted { code: 112, .. } => self.request_count = 0,
                 response => assert_eq!(get_error_code(&response), None),
             }
         }
+        self.caller = None;
+        true
+    }
+
+    fn send_request(&mut self, shard: &mut TestShard) {
         let id = self.account_ids[self.request_count % self.account_ids.len()];
         let operation = match self.request_count / self.account_ids.len() {
             0 if self.request_count == 0 => self.session.build_begin(&build_find(doc! {"_id": id})),
@@ -177,6 +189,37 @@ fn commit_transfers_in_any_order_without_a_timeout() {
         }
         let commit_counts = Vec::from_iter(transfers.iter().map(|transfer| transfer.commit_count));
         assert!(commit_counts.iter().all(|count| *count >= 3), "seed={seed} commit_counts={commit_counts:?}");
+    }
+}
+
+/// Each request awaits a connection in arrival order, as in the pools of the Node.js and Go drivers.
+#[test]
+fn commit_with_more_writers_than_connections() {
+    for (writer_count, connection_count) in [(30, 10), (11, 10), (150, 100)] {
+        let shard = &mut create_habits(Limits::default(), 1);
+        let create_writer = |index| Transfer {
+            session: Session::new(index),
+            account_ids: vec![0],
+            request_count: 0,
+            caller: None,
+            commit_count: 0,
+        };
+        let mut waiting_writers = VecDeque::from_iter((0..writer_count).map(create_writer));
+        let mut connected_writers = Vec::<Transfer>::new();
+        for _ in 0..800 {
+            waiting_writers.extend(connected_writers.extract_if(.., |writer| writer.receive_response(shard)));
+            while connected_writers.len() < connection_count
+                && let Some(mut writer) = waiting_writers.pop_front()
+            {
+                writer.send_request(shard);
+                connected_writers.push(writer);
+            }
+            shard.advance_time(Duration::from_millis(5));
+            if read_count(shard, 0) == 30 {
+                break;
+            }
+        }
+        assert_eq!(read_count(shard, 0), 30, "writer_count={writer_count} connection_count={connection_count}");
     }
 }
 
