@@ -11,6 +11,7 @@
 - **That alone made one case worse.** With one front the held requests filled the pool, and error 91 then cleared it with its waiters:
   304 truncated calls. The waiting transactions of Node.js threw `MongoPoolClearedError`, with and without that fix. So both drivers get 13436, which ends the selection of the front and keeps the pool. The waiters reach the front,
   are rejected and retried whole. The exit follows 250 ms after the last such rejection, and at most 4 s after the signal for that reason.
+  In that time every other `hello` closes its connection, because the retries of Ruby and PHP otherwise returned to this front.
 - **Rejected by reading the drivers.** PyMongo ignores error 91 with an outdated `topologyVersion`, but its retry then returns to a sole
   front at once. An error of the `hello` stream clears the pool too.
 - **Test.** `tests/drivers/test_connections_during_drains.py`.

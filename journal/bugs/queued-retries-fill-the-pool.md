@@ -4,7 +4,7 @@
 - **Symptom.** 150 writers of one Node.js client with its default pool of 100 read and rewrote one document. The slowest transaction took 90 s.
 - **Cause.** A [queued retry](../transactions/abort-storms.md) occupies a connection. Once those filled the pool, the next statement of a slot's holder
   waited behind further retries in the driver. So every slot expired, and each expiry freed only one connection.
-- **Fix.** A queue whose slots have expired in a row for 2 s, with retries waiting, releases them and is suspended for 20 s. The
+- **Fix.** Once a queue's slots have expired in a row for 2 s, with retries waiting, its database queues no retry for 20 s. The
   transactions then have plain optimistic validation and the driver's backoff.
 
   | Writers, connections | Before | After | MongoDB 7.0.34 |
@@ -15,8 +15,10 @@
   | 30, 10, with Mongoose's name | 0.6/s, 8 errors without a retry | 20/s, 8 such errors | Not run |
 
   Each is one run of 5 to 8 s on four cores of an overloaded machine, with the `quick` profile.
+- **Failed attempt.** A suspension of only that queue failed with two contended documents. The second queue then filled the pool, so the
+  first had no conflicts and was removed with its suspension. Transactions still took 45 s.
 - **Not built.** A limit on a queue's length, halved after such expiries, would keep the order of the retries that fit. It must reject the others,
   and a driver without backoff repeats those at once.
 - **Test.** `commit_with_more_writers_than_connections`.
-- **Cost.** Writers that all hold a slot for over 250 ms, or a client that stalls for 2 s with over 130 queued retries, also suspend the queue.
+- **Cost.** Writers that all hold a slot for over 250 ms, or a client that stalls for 2 s with over 130 queued retries, also suspend the scheduling.
   A full pool still stalls for 2 s in every 22. A mapper's statement that waits there for 250 ms loses its priority.

@@ -334,7 +334,7 @@ impl FrontWorker {
                 let message = format!("Cannot run '{name}' as the first statement of a multi-document transaction.");
                 Err(Failure::new(ErrorCode::OperationNotSupportedInTransaction, message))
             }
-            Handler::Public(_) if self.should_refuse_monitor(request, &command) => {
+            Handler::Public(_) if self.should_refuse_hello(request, &command) => {
                 self.finish_request(request.connection);
                 self.close_connection(context, request.connection, "shutdown");
                 Ok(())

@@ -12,6 +12,7 @@
 use super::FrontWorker;
 use crate::commands::control::find_control_handler;
 use crate::commands::parser::{Command, is_hello};
+use crate::compatibility::driver::DriverProperties;
 use crate::connection::reply::ClientRequest;
 use crate::failure::{Failure, RequestKind};
 use hearthdb_base::Instant;
@@ -28,7 +29,7 @@ const MAX_DRAIN_EXTENSION: Duration = Duration::from_secs(8);
 const MIN_DRAIN_DURATION: Duration = Duration::from_millis(1500);
 /// After this time without a rejection, no more requests wait in the pools that the rejections have kept.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_millis(250);
-/// Such requests postpone the exit by at most this long after `DRAIN_TIMEOUT`. A polling driver keeps sending new ones.
+/// Such requests postpone the exit by at most this long after `DRAIN_TIMEOUT`.
 const MAX_POOL_EXTENSION: Duration = Duration::from_secs(2);
 
 pub struct Shutdown {
@@ -67,14 +68,18 @@ impl FrontWorker {
         self.shutdown.is_some() && self.shared.serving_worker_count.load(Ordering::Acquire) == 0
     }
 
-    /// Returns whether `request` is the handshake of a monitor, whose failure keeps a new client away from a stopping front.
-    /// A pooled connection announces its login in its handshake.
-    pub(crate) fn should_refuse_monitor(&self, request: &ClientRequest, command: &Command<'_>) -> bool {
+    /// Returns whether `request` is a `hello` whose connection must close, which keeps its driver away from a stopping front.
+    ///
+    /// During the drain that is the handshake of a new monitor. A pooled connection announces its login in its handshake.
+    /// After the drain the front acts as if it had exited, except for the pools whose requests it awaits.
+    pub(crate) fn should_refuse_hello(&self, request: &ClientRequest, command: &Command<'_>) -> bool {
+        let Some(shutdown) = self.shutdown.as_ref().filter(|_| is_hello(command.name)) else { return false };
         let has_field = |name: &&str| matches!(command.body.get(name), Ok(Some(_)));
-        self.shutdown.is_some()
-            && request.serial == 1
-            && is_hello(command.name)
-            && !["saslSupportedMechs", "speculativeAuthenticate"].iter().any(has_field)
+        let is_pooled = ["saslSupportedMechs", "speculativeAuthenticate"].iter().any(has_field);
+        if !shutdown.has_drain_ended {
+            return request.serial == 1 && !is_pooled;
+        }
+        !is_pooled || DriverProperties::from_handshake(&command.body).is_none_or(|driver| !driver.mishandles_pool_clear)
     }
 
     /// Returns whether `request` is new work that will be rejected, after `DRAIN_TIMEOUT` at the latest.

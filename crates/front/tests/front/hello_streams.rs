@@ -100,6 +100,32 @@ fn stop_without_awaiting_or_failing_a_stream() {
 }
 
 #[test]
+fn await_only_the_pools_that_a_rejection_has_kept() {
+    let build_pooled_hello = |name| {
+        let client = doc! { "driver": { "name": name, "version": "4.21.0" } };
+        add_fields(build_hello(), doc! { "client": client, "saslSupportedMechs": "admin.alice" })
+    };
+    let (mut front, connection) = start_front();
+    let (monitor, _) = connect_monitor(&mut front);
+    front.run_command(connection, build_pooled_hello("PyMongo"));
+    front.deliver_event(Event::ShutdownRequested);
+    front.send_command(connection, build_find());
+    front.advance_time(100);
+    assert_failure(&front.poll_reply(connection).unwrap(), 13436, &[]);
+    for (connection, hello, is_accepted) in [
+        (front.open_connection(), build_pooled_hello("PyMongo"), true),
+        (front.open_connection(), build_pooled_hello("mongoc"), false),
+        (monitor, build_hello(), false),
+    ] {
+        front.send_command(connection, hello);
+        assert_eq!(front.poll_reply(connection).is_some(), is_accepted);
+    }
+    assert_ne!(front.worker.get_status(), WorkerStatus::Stopped);
+    front.advance_time(300);
+    assert_eq!(front.worker.get_status(), WorkerStatus::Stopped);
+}
+
+#[test]
 fn make_monitors_poll_while_the_front_is_isolated() {
     let (mut front, _) = start_front();
     let (monitor, version) = connect_monitor(&mut front);

@@ -9,8 +9,8 @@
 //! late, as on a slow network, and decays when one commits in time. A late holder goes to the back of the queue.
 //!
 //! A queued retry occupies a connection of its client. If those fill the client's pool, each holder's next statement waits
-//! there behind further retries, and every slot expires. A queue whose slots only expire is therefore suspended: its
-//! retries then run at once, like first attempts.
+//! there behind further retries, and every slot expires. A queue whose slots only expire therefore suspends the scheduling,
+//! and retries then run at once, like first attempts. That covers all queues, which would otherwise fill the pool in turns.
 //!
 //! # Invariants
 //! Together these rule out a cycle of waits, whatever keys the transactions use and in whatever order.
@@ -38,10 +38,9 @@ const SLOT_TIMEOUT_GROWTH: f64 = 1.25;
 const SLOT_TIMEOUT_DECAY: f64 = 0.99;
 /// A holder that takes this long has stalled, and does not raise the timeout.
 const STALL_DURATION: Duration = Duration::from_secs(1);
-/// A queue is suspended once its retries have waited this long for slots that have all expired. A slot's timeout reaches its
+/// The scheduling is suspended once retries have waited this long for slots that have all expired. A slot's timeout reaches its
 /// maximum in about half of that.
 const MAX_EXPIRED_DURATION: Duration = Duration::from_secs(2);
-/// A queue that is removed meanwhile, for lack of conflicts, forgets its suspension.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(20);
 /// A session's next transaction within this time counts as a retry. Drivers back off for at most 500 ms.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -91,8 +90,6 @@ pub(super) struct Queue {
     slot_timeout: Duration,
     /// The timeouts of the slots that have expired in a row, while retries were waiting.
     expired_duration: Duration,
-    /// No retry waits in the queue before this time.
-    suspended_until: Instant,
     /// By `Retry::priority`.
     waiting: BTreeMap<u64, SessionKey>,
     last_conflict_at: Instant,
@@ -122,17 +119,6 @@ impl Queue {
         matches!(self.slot, Slot::Held { session: holder, .. } if holder == session)
     }
 
-    /// If that suspends the queue, adds its waiting sessions to `unscheduled_sessions`.
-    fn expire_slot(&mut self, now: Instant, unscheduled_sessions: &mut Vec<SessionKey>) {
-        self.slot = Slot::Free;
-        self.expired_duration =
-            if self.waiting.is_empty() { Duration::ZERO } else { self.expired_duration + self.slot_timeout };
-        if self.expired_duration >= MAX_EXPIRED_DURATION {
-            (self.expired_duration, self.suspended_until) = (Duration::ZERO, now + SUSPENSION_DURATION);
-            unscheduled_sessions.extend(self.waiting.values());
-        }
-    }
-
     /// Returns the session that is next, if the slot is free.
     fn get_next_session(&self) -> Option<SessionKey> {
         self.waiting.values().next().copied().filter(|_| matches!(self.slot, Slot::Free) && self.reserved_for.is_none())
@@ -155,6 +141,8 @@ pub(crate) struct RetryQueues {
     /// The tasks up to this one have waited for a slot to end, so they go ahead of the waiting retries.
     last_admitted_task: TaskId,
     write_priority_holder: Option<TaskId>,
+    /// No retry is queued before this time.
+    suspended_until: Instant,
 }
 
 impl RetryQueues {
@@ -219,7 +207,6 @@ impl RetryQueues {
                     slot,
                     slot_timeout,
                     expired_duration: Duration::ZERO,
-                    suspended_until: Instant::default(),
                     waiting,
                     last_conflict_at: now,
                     last_writer: TaskId::default(),
@@ -274,10 +261,8 @@ impl RetryQueues {
     /// Queues the first statement of a retry that has no slots. Returns false if the statement can run now.
     pub fn try_enqueue(&mut self, session: SessionKey, task: TaskId, now: Instant) -> bool {
         let Some(retry) = self.retries.get_mut(&session).filter(|retry| retry.is_valid(now)) else { return false };
-        let is_needed = |queue: &&Queue| retry.queue_ids.contains(&queue.id);
-        let resume_time = self.queues.iter().filter(is_needed).map(|queue| queue.suspended_until).max();
-        let has_queue = resume_time.is_some_and(|time| time <= now);
-        if !has_queue || self.queues.iter().any(|queue| queue.is_held_by(session)) {
+        let has_queue = self.queues.iter().any(|queue| retry.queue_ids.contains(&queue.id));
+        if !has_queue || now < self.suspended_until || self.queues.iter().any(|queue| queue.is_held_by(session)) {
             return false;
         }
         for queue in self.queues.iter_mut().filter(|queue| retry.queue_ids.contains(&queue.id)) {
@@ -346,7 +331,7 @@ impl RetryQueues {
     /// It must precede `take_ready_task`.
     pub(super) fn take_slot_end_signal(&mut self, write_priority_holder: Option<TaskId>, now: Instant) -> bool {
         self.write_priority_holder = write_priority_holder;
-        let mut unscheduled_sessions = Vec::new();
+        let mut should_suspend = false;
         for queue in &mut self.queues {
             queue.reserved_for.take_if(|(_, expires_at)| *expires_at <= now);
             let Slot::Held { expires_at, .. } = &mut queue.slot else { continue };
@@ -354,15 +339,26 @@ impl RetryQueues {
             if write_priority_holder.is_some_and(|holder| *queue.extended_for.get_or_insert(holder) == holder) {
                 *expires_at = (*expires_at).max(now + queue.slot_timeout);
             } else if *expires_at <= now {
-                self.has_slot_ended = true;
-                queue.expire_slot(now, &mut unscheduled_sessions);
+                (queue.slot, self.has_slot_ended) = (Slot::Free, true);
+                queue.expired_duration += if queue.waiting.is_empty() { Duration::ZERO } else { queue.slot_timeout };
+                should_suspend |= queue.expired_duration >= MAX_EXPIRED_DURATION;
             }
         }
-        unscheduled_sessions.into_iter().for_each(|session| _ = self.remove_retry(session));
+        if should_suspend {
+            self.suspend_scheduling(now);
+        }
         if self.has_slot_ended {
             self.last_admitted_task = self.last_delayed_task;
         }
         std::mem::take(&mut self.has_slot_ended) | std::mem::take(&mut self.has_queue_changed)
+    }
+
+    fn suspend_scheduling(&mut self, now: Instant) {
+        self.suspended_until = now + SUSPENSION_DURATION;
+        self.queues.iter_mut().for_each(|queue| queue.expired_duration = Duration::ZERO);
+        while let Some(&session) = self.queues.iter().find_map(|queue| queue.waiting.values().next()) {
+            self.remove_retry(session).expect("a queued session has a retry");
+        }
     }
 
     /// Called when the session's transaction has ended and will not be retried.
