@@ -8,6 +8,10 @@
 //! A slot's timeout rises when its holder finishes
 //! late, as on a slow network, and decays when one commits in time. A late holder goes to the back of the queue.
 //!
+//! A queued retry occupies a connection of its client. If those fill the client's pool, each holder's next statement waits
+//! there behind further retries, and every slot expires. A queue whose slots only expire therefore suspends the scheduling,
+//! and retries then run at once, like first attempts. That covers all queues, which would otherwise fill the pool in turns.
+//!
 //! # Invariants
 //! Together these rule out a cycle of waits, whatever keys the transactions use and in whatever order.
 //! - A retry takes the slots of all its ranges at once, and all queues have the same order.
@@ -34,6 +38,10 @@ const SLOT_TIMEOUT_GROWTH: f64 = 1.25;
 const SLOT_TIMEOUT_DECAY: f64 = 0.99;
 /// A holder that takes this long has stalled, and does not raise the timeout.
 const STALL_DURATION: Duration = Duration::from_secs(1);
+/// The scheduling is suspended once retries have waited this long for slots that have all expired. A slot's timeout reaches its
+/// maximum in about half of that.
+const MAX_EXPIRED_DURATION: Duration = Duration::from_secs(2);
+const SUSPENSION_DURATION: Duration = Duration::from_secs(20);
 /// A session's next transaction within this time counts as a retry. Drivers back off for at most 500 ms.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A delayed commit keeps its ranges for this long after the slots that delay it expire, in case something else delays it then.
@@ -80,6 +88,8 @@ pub(super) struct Queue {
     end: Vec<u8>,
     slot: Slot,
     slot_timeout: Duration,
+    /// The timeouts of the slots that have expired in a row, while retries were waiting.
+    expired_duration: Duration,
     /// By `Retry::priority`.
     waiting: BTreeMap<u64, SessionKey>,
     last_conflict_at: Instant,
@@ -131,6 +141,8 @@ pub(crate) struct RetryQueues {
     /// The tasks up to this one have waited for a slot to end, so they go ahead of the waiting retries.
     last_admitted_task: TaskId,
     write_priority_holder: Option<TaskId>,
+    /// No retry is queued before this time.
+    suspended_until: Instant,
 }
 
 impl RetryQueues {
@@ -194,6 +206,7 @@ impl RetryQueues {
                     end,
                     slot,
                     slot_timeout,
+                    expired_duration: Duration::ZERO,
                     waiting,
                     last_conflict_at: now,
                     last_writer: TaskId::default(),
@@ -249,7 +262,7 @@ impl RetryQueues {
     pub fn try_enqueue(&mut self, session: SessionKey, task: TaskId, now: Instant) -> bool {
         let Some(retry) = self.retries.get_mut(&session).filter(|retry| retry.is_valid(now)) else { return false };
         let has_queue = self.queues.iter().any(|queue| retry.queue_ids.contains(&queue.id));
-        if !has_queue || self.queues.iter().any(|queue| queue.is_held_by(session)) {
+        if !has_queue || now < self.suspended_until || self.queues.iter().any(|queue| queue.is_held_by(session)) {
             return false;
         }
         for queue in self.queues.iter_mut().filter(|queue| retry.queue_ids.contains(&queue.id)) {
@@ -318,6 +331,7 @@ impl RetryQueues {
     /// It must precede `take_ready_task`.
     pub(super) fn take_slot_end_signal(&mut self, write_priority_holder: Option<TaskId>, now: Instant) -> bool {
         self.write_priority_holder = write_priority_holder;
+        let mut should_suspend = false;
         for queue in &mut self.queues {
             queue.reserved_for.take_if(|(_, expires_at)| *expires_at <= now);
             let Slot::Held { expires_at, .. } = &mut queue.slot else { continue };
@@ -326,12 +340,25 @@ impl RetryQueues {
                 *expires_at = (*expires_at).max(now + queue.slot_timeout);
             } else if *expires_at <= now {
                 (queue.slot, self.has_slot_ended) = (Slot::Free, true);
+                queue.expired_duration += if queue.waiting.is_empty() { Duration::ZERO } else { queue.slot_timeout };
+                should_suspend |= queue.expired_duration >= MAX_EXPIRED_DURATION;
             }
+        }
+        if should_suspend {
+            self.suspend_scheduling(now);
         }
         if self.has_slot_ended {
             self.last_admitted_task = self.last_delayed_task;
         }
         std::mem::take(&mut self.has_slot_ended) | std::mem::take(&mut self.has_queue_changed)
+    }
+
+    fn suspend_scheduling(&mut self, now: Instant) {
+        self.suspended_until = now + SUSPENSION_DURATION;
+        self.queues.iter_mut().for_each(|queue| queue.expired_duration = Duration::ZERO);
+        while let Some(&session) = self.queues.iter().find_map(|queue| queue.waiting.values().next()) {
+            self.remove_retry(session).expect("a queued session has a retry");
+        }
     }
 
     /// Called when the session's transaction has ended and will not be retried.
@@ -413,6 +440,7 @@ impl RetryQueues {
     fn release_slots(&mut self, session: SessionKey) {
         for queue in self.queues.iter_mut().filter(|queue| queue.is_held_by(session)) {
             (queue.slot, self.has_slot_ended) = (Slot::Free, true);
+            queue.expired_duration = Duration::ZERO;
             queue.slot_timeout = queue.slot_timeout.mul_f64(SLOT_TIMEOUT_DECAY).max(MIN_SLOT_TIMEOUT);
         }
     }
