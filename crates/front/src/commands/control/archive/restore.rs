@@ -43,6 +43,8 @@ struct Restore {
     schemas: RestoreSchemas,
     /// With `RestorePoint::Drop`, the catalog's record.
     last_drop: Option<LastDrop>,
+    /// Why the archives may lack recent databases. It does not prevent a restore to a time that they have.
+    flush_error: Option<CommandError>,
     /// The user, if it restores as `dbOwner`, and so only the databases that were not dropped before its grant.
     owner: Option<Actor>,
     respond: Responder,
@@ -104,6 +106,7 @@ pub fn restore_database(worker: &mut FrontWorker, context: &mut dyn Context, req
         should_check_ttls: !arguments.get_optional("acceptTtl")?.unwrap_or(false) && source.is_some(),
         schemas: RestoreSchemas::default(),
         last_drop: None,
+        flush_error: None,
         owner: (!request.user.has_any_role(&[Role::Restore]) && is_version_5_active()).then(|| request.user.to_actor()),
         respond: request.respond,
     });
@@ -176,7 +179,7 @@ impl Restore {
     fn flush_and_locate(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, region: RegionId) {
         flush_archives(worker, context, &self.query.archives.clone(), move |worker, context, result| match result {
             Err(error) if matches!(self.point, RestorePoint::Drop) => self.fail_command(worker, context, error),
-            _ => self.locate_state(worker, context, region, false),
+            _ => Box::new(Self { flush_error: result.err(), ..*self }).locate_state(worker, context, region, false),
         });
     }
 
@@ -207,8 +210,22 @@ impl Restore {
             {
                 self.flush_and_locate(worker, context, region);
             }
+            Err(error) if error.code == ErrorCode::NamespaceNotFound => {
+                let error = self.build_absence_error(error);
+                self.fail_command(worker, context, error);
+            }
             result => self.fail_command(worker, context, result.err().unwrap_or_else(build_unexpected_reply_error)),
         });
+    }
+
+    /// Returns `absence` only if every shard has uploaded its databases.
+    fn build_absence_error(&self, absence: CommandError) -> CommandError {
+        let Some(flush_error) = &self.flush_error else { return absence };
+        let message = format!(
+            "no archive has database '{}' at that time, but a shard may not have uploaded it yet: {}",
+            self.query.name, flush_error.message
+        );
+        CommandError::new(ErrorCode::HostUnreachable, message)
     }
 
     /// `database` is the one that `plan` restores.
