@@ -185,7 +185,9 @@ def test_delete_expired_objects_and_keep_idle_databases(tmp_path: Path) -> None:
         first_time = mark_time()
         wait_for_archive(dropped, first_time)
         wait_for_archive(idle, first_time)
-        first_paths = list_objects(tmp_path, "0/*") + list_objects(tmp_path, "*.base-*")
+        # On a slow machine, `idle` may already have its second base image, which must stay.
+        first_bases = {path.parent: path for path in reversed(list_objects(tmp_path, "*.base-*"))}
+        first_paths = [*list_objects(tmp_path, "0/*"), *first_bases.values()]
         dropped.command("dropDatabase")
 
         def write_and_check_expiry() -> bool:
