@@ -22,6 +22,7 @@
 
 Eight more runs of the last variant were stopped after 40 to 70 s, while `wait_for_members` awaited a transfer of leadership. That is no bug:
 a transfer that only restores balance aborts no open transaction for 63 s (`BALANCING_ATTEMPTS`), and the test keeps 24 open.
+With those open, the region settled after 29, 65 and 70 s. With commits at 25 s, it settled after 26, 30 and 44 s.
 
 ## Fix
 
