@@ -37,6 +37,8 @@ const MIN_TABLE_LENGTH: usize = 16;
 const MIN_CLAIM_RETENTION: Duration = Duration::from_secs(125);
 /// A store that is no longer a voter keeps the records for this long, for the voters that replace it.
 const FORMER_PARTITION_RETENTION: Duration = Duration::from_secs(5);
+/// The longest time between two maps from placement for `Reconfiguration::has_only_short_gaps`. It exceeds an election.
+const MAX_SHORT_GAP: Duration = Duration::from_secs(5);
 /// A requester that still needs a deferred copy repeats its request within this time.
 const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -68,6 +70,8 @@ struct MapChange<'a> {
     map: &'a RegionMap,
     /// The result of `PartitionMap::find_skipped_version`.
     skipped_version: u64,
+    /// Placement has confirmed `previous_map` within `MAX_SHORT_GAP`.
+    is_gap_short: bool,
 }
 
 impl MapChange<'_> {
@@ -97,6 +101,7 @@ impl MapChange<'_> {
             history,
             needs_full_copy,
             previous_version: self.previous_map.get_version(),
+            has_only_short_gaps: true,
             former_memberships: Vec::new(),
             possible_voters: BTreeSet::new(),
         });
@@ -108,6 +113,7 @@ impl MapChange<'_> {
         if self.may_have_skipped_voters(partition) {
             reconfiguration.possible_voters.extend(self.previous_map.list_possible_voters(index, self.map));
             reconfiguration.possible_voters.extend(&partition.voters);
+            reconfiguration.has_only_short_gaps &= self.is_gap_short;
         }
         RecoveryCause::Reconfiguration(reconfiguration)
     }
@@ -120,6 +126,8 @@ pub struct SessionRegistry {
     start_horizon: Horizon,
     /// The store's map is from its disk and placement has yet to confirm it, so it may be from any time.
     is_map_stored: bool,
+    /// When placement last responded with a map.
+    confirmation_time: Option<Instant>,
     map: PartitionMap,
     /// An earlier process may have been a voter in any map up to this version.
     start_version: u64,
@@ -156,6 +164,7 @@ impl SessionRegistry {
             claim_retention: max_transaction_duration.saturating_mul(2).max(MIN_CLAIM_RETENTION),
             start_horizon,
             is_map_stored,
+            confirmation_time: None,
             map: PartitionMap::default(),
             start_version: u64::MAX,
             removal_versions: BTreeMap::new(),
@@ -297,7 +306,7 @@ impl SessionRegistry {
     /// Called with the map of each response from placement.
     pub fn confirm_map(&mut self, context: &mut dyn Context, map: &RegionMap) {
         self.adopt_map(context, map);
-        self.is_map_stored = false;
+        (self.is_map_stored, self.confirmation_time) = (false, Some(context.get_time()));
     }
 
     fn adopt_map(&mut self, context: &mut dyn Context, map: &RegionMap) {
@@ -306,7 +315,9 @@ impl SessionRegistry {
         }
         let partition_map = self.map.build_successor(map);
         let previous_map = std::mem::replace(&mut self.map, partition_map);
-        let change = MapChange { skipped_version: previous_map.find_skipped_version(map), previous_map, map };
+        let is_gap_short = self.confirmation_time.is_some_and(|time| context.get_time() - time < MAX_SHORT_GAP);
+        let change =
+            MapChange { skipped_version: previous_map.find_skipped_version(map), is_gap_short, previous_map, map };
         if self.is_map_stored || change.previous_map.iterate_partitions().next().is_none() {
             self.start_version = map.version;
         }

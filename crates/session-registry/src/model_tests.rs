@@ -135,6 +135,8 @@ impl Model {
                 store.map_index = self.maps.len() - 1;
                 self.network.address.node = NodeId(index as u64);
                 store.registry.confirm_map(&mut self.network, &self.maps[store.map_index].0);
+                // The model replaces voters in no time, which `Reconfiguration::has_only_short_gaps` assumes impossible.
+                store.registry.confirmation_time = None;
             }
         }
     }

@@ -35,6 +35,9 @@ pub struct Reconfiguration {
     pub former_memberships: Vec<NodeList>,
     /// The stores that can have been voters in the maps that the store has skipped. Empty if it has skipped none.
     pub possible_voters: BTreeSet<NodeId>,
+    /// The skipped maps span so little time that the stores which stay unresponsive are assumed not to have been a majority
+    /// in one. Otherwise two dead stores would reset the coverage at most changes, because skipped versions are common.
+    pub has_only_short_gaps: bool,
 }
 
 /// Returns the time from which `copy_count` of the copies with `horizons` lack no claim.
@@ -59,10 +62,12 @@ impl Reconfiguration {
 
     /// Returns the time from which the table of `own_node` has every record of the memberships before `voters`.
     /// `find_copy` returns the horizon of a store's completed copy, and its `CopyPage::is_partial`.
+    /// `has_timed_out` shows that the stores without one are unresponsive.
     pub fn find_horizon(
         &self,
         own_node: NodeId,
         voters: &[NodeId],
+        has_timed_out: bool,
         find_copy: impl Fn(NodeId) -> Option<(Horizon, bool)>,
     ) -> Option<Horizon> {
         let own_horizon = if self.history.is_promotion { Horizon::MIN } else { self.history.horizon };
@@ -78,7 +83,8 @@ impl Reconfiguration {
         if !self.possible_voters.is_empty() {
             // A majority of several voters has two stores, so one store may be down.
             let is_replicated = voters.len() > 2 && self.former_memberships.iter().all(|former| former.len() > 2);
-            let horizons = self.possible_voters.iter().filter_map(find_node_horizon);
+            let default_horizon = (self.has_only_short_gaps && has_timed_out).then_some(Horizon::MIN);
+            let horizons = self.possible_voters.iter().filter_map(|node| find_node_horizon(node).or(default_horizon));
             horizon =
                 horizon.max(find_common_horizon(horizons, self.possible_voters.len() - usize::from(is_replicated))?);
         }

@@ -25,6 +25,8 @@ const RECOVERIES_PER_RESEND_INTERVAL: usize = 512;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without a page, a reconfiguration ends, because its missing sources may never return.
 const RECONFIGURATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this long without a page, a store that may have been a voter in a skipped map counts as unresponsive.
+const POSSIBLE_VOTER_TIMEOUT: Duration = Duration::from_millis(500);
 /// No front requires more coverage for a first statement, so a reconfiguration with this much awaits no further copy.
 const SUFFICIENT_COVERAGE: Duration = Duration::from_secs(62);
 /// A source discards a snapshot that was not requested for this long.
@@ -132,9 +134,10 @@ impl Recovery {
             (_, true) => (!self.is_progressing(now)).then_some(Horizon::MAX),
         });
         let majority_horizon = find_common_horizon(horizons, voters.count() / 2 + 1);
-        let reconfiguration = self.get_reconfiguration();
+        let (reconfiguration, has_timed_out) =
+            (self.get_reconfiguration(), now - self.progress_time >= POSSIBLE_VOTER_TIMEOUT);
         let former_horizon =
-            reconfiguration.and_then(|change| change.find_horizon(own_node, &source.voters, find_copy));
+            reconfiguration.and_then(|change| change.find_horizon(own_node, &source.voters, has_timed_out, find_copy));
         let horizon = majority_horizon.into_iter().chain(former_horizon).min();
         horizon.inspect(|horizon| table.extend_coverage(*horizon));
         let lacks_copy = nodes.iter().any(|node| find_copy(*node).is_none());

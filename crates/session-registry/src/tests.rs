@@ -363,6 +363,23 @@ fn build_region_with_eight_stores() -> Region {
 }
 
 #[test]
+fn keep_the_coverage_beside_two_dead_stores_only_after_a_short_gap_between_maps() {
+    for (gap_s, expected_coverage_ms) in [(1, 103_000), (MAX_SHORT_GAP.as_secs(), 2000)] {
+        let mut region = build_region_with_eight_stores();
+        region.registries.retain(|node, _| node.0 < 6);
+        region.registries.values_mut().for_each(|registry| registry.confirm_map(&mut region.network, &region.map));
+        region.advance_time(gap_s);
+        region.map.version += 1;
+        region.set_voters(0, &[0, 1, 3]);
+        (0..2).for_each(|_| region.advance_time(1));
+        for store in [0, 1, 3] {
+            let result = region.send_request(store, build_request(build_key(0, 0), 1, 1, CLAIM));
+            assert_eq!(result.coverage_ms, expected_coverage_ms, "store={store} gap_s={gap_s}");
+        }
+    }
+}
+
+#[test]
 fn keep_the_coverage_when_three_voters_join_after_a_skipped_map_version() {
     let mut region = build_region_with_eight_stores();
     let claim = build_request(build_key(0, 0), 1, 1, CLAIM);
