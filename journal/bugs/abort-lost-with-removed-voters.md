@@ -1,6 +1,6 @@
 # The removal of two voters loses the abort of a transaction
 
-- **Status.** Fixed, except for [two cases](#what-remains). Release 0.4.0 has it.
+- **Status.** Fixed, except for [the cases below](#what-remains). Release 0.4.0 has it.
 - **Found by** a model-run test of the session registry, from a lead in [another bug's file](claims-of-three-new-voters.md).
 - **Symptom.** A transaction commits its first statement although its second one, through another front, has failed with 251.
   [A failed statement must abort its transaction](../../docs/guide/transactions.md). The sequence:
@@ -33,6 +33,8 @@ With those open, the region settled after 29, 65 and 70 s. With commits at 25 s,
   do not wait for each other. A further change adds a required majority.
 - Each version of the map changes one record, so a store can tell whether it has missed a record. Only then, and only for a shard whose
   `membership_position` has changed, it needs a copy from all stores but one, without those that were decommissioned already.
+- A review on a real cluster showed that skipped versions are common: with two dead stores, each change gave 251. So a store whose
+  previous map was confirmed within 5 s ignores the stores that stay silent for 500 ms. It still needs most former voters.
 - **A front counts no voter whose map has former voters.** The proposed fix lacked this: a front with the new map took two voters with the
   old one for a majority of three. Each `ResultBatch` now has a `map_delta`, which 0.4.0 ignores if it is empty.
 - A source keeps a request that is ahead of its map or its own copy, and answers it afterwards. The resend would add 90 ms to each change.
@@ -49,7 +51,7 @@ records needs a weaker invariant, about every half of the voters.
 | Test | Fails without |
 | --- | --- |
 | `test_abort_outlasts_the_decommission_of_two_of_five_stores` | The fix |
-| `keep_each_abort_or_limit_the_coverage`, a seeded model that passed 40,000 seeds | The copy of a remaining voter, and five further rules that were removed one at a time |
+| `keep_each_abort_or_limit_the_coverage`, a seeded model that passed 40,000 seeds, without the rule for short gaps | The copy of a remaining voter, and five further rules that were removed one at a time |
 | `keep_the_coverage_through_changes_of_voters` | The copy of a remaining voter |
 | `keep_the_coverage_through_changes_of_voters_during_a_stall` | Copies that outlast a stall of 2 s, as on saturated CPUs |
 | `never_commit_after_the_removal_of_the_voters_that_have_an_abort` | The front's check of the version |
@@ -60,7 +62,7 @@ No test fails without the restart of a split whose parent changes, or without th
 
 - One more copy per remaining voter and change, during which the partition's claims wait for the front's next resend, 50 ms or more.
 - Without most former voters, as after a quorum override, the coverage starts at the change: open transactions get 251, and for up
-  to 61 s a first statement can. So it does after a skipped map with two stores down, or below version 5, unless most other voters have copied.
+  to 61 s a first statement can. So it does with two stores down, after a gap of over 5 s between two maps, unless most other voters have copied.
 
 ## What remains
 
@@ -69,4 +71,5 @@ No test fails without the restart of a split whose parent changes, or without th
   an expected failure, not reproduced on a cluster). Waiting for those copies forever would stop the partition after a quorum override.
   A fix needs a lease on the map, or the registry must read the replica's own membership.
 - Stores of 0.4.0 copy nothing, its fronts check no version, and below version 5 a store ignores skipped maps between two with equal voters.
-  The rule for skipped maps also assumes that the one missing store was not a shard's only voter in between.
+- The rule for skipped maps assumes that the stores which it ignores were no majority in between. That is wrong if the one missing store
+  was a shard's only voter, or if a membership begins and ends within 5 s between two maps, and most of its voters then fall silent.

@@ -30,4 +30,6 @@ The [copies at every change of voters](abort-lost-with-removed-voters.md) have s
 - **Cause.** A store outside the partition answers the broadcast with `Missing`, which made the round `Incomplete`: error 251.
 - **Fix.** Only a current voter's response makes a round incomplete.
 - **Test.** `await_stalled_voters_although_another_store_lacks_the_claim`.
+- **Runs.** At 24 in parallel on 2 cores, 12 of 72 failed before and 2 of 72 after both fixes: one with this error, for an unknown cause, and one as aborted. The load
+  of the machine varied between the two. At 16 in parallel, 0 of 96 failed before and 0 of 208 after.
 - **Cost.** If the voters stay unresponsive, the error is 133 and comes about 0.4 s later.
