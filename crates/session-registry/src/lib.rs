@@ -105,7 +105,9 @@ impl MapChange<'_> {
         if !reconfiguration.former_memberships.contains(former_voters) {
             reconfiguration.former_memberships.push(former_voters.clone());
         }
-        if self.may_have_skipped_voters(partition) {
+        // Below version 5, only full copies of the current voters replace skipped maps. If the voters that stay required
+        // them too, all would wait for each other.
+        if self.may_have_skipped_voters(partition) && (history.is_promotion || is_version_5_active()) {
             reconfiguration.possible_voters.extend(self.previous_map.list_possible_voters(index, self.map));
             reconfiguration.possible_voters.extend(&partition.voters);
         }

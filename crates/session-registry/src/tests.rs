@@ -377,6 +377,22 @@ fn keep_the_coverage_when_three_voters_join_after_a_skipped_map_version() {
 }
 
 #[test]
+fn keep_the_coverage_after_a_skipped_map_version_below_cluster_version_5() {
+    for voters in [&[0, 1, 3][..], &[0, 1, 2, 3, 4]] {
+        let mut region = build_region_with_eight_stores();
+        hearthdb_base::cluster_version::set_thread_version(hearthdb_base::cluster_version::SUPPORTED_VERSIONS.min);
+        let claim = build_request(build_key(0, 0), 1, 1, CLAIM);
+        [1, 2].into_iter().for_each(|store| assert_eq!(region.send_request(store, claim).status, Granted));
+        region.map.version += 1;
+        region.set_voters(0, voters);
+        for &store in voters {
+            let result = region.send_request(store, SessionRequest { action: SessionAction::Verify, ..claim });
+            assert_eq!((result.status, result.coverage_ms), (Granted, 100_000), "voters={voters:?} store={store}");
+        }
+    }
+}
+
+#[test]
 fn copy_an_abort_of_a_skipped_map_or_limit_the_coverage() {
     type Fault = fn(&mut Region);
     let faults: [(&str, Fault); 4] = [
@@ -424,4 +440,17 @@ fn count_no_former_majority_after_the_new_one_has_an_abort() {
     let mut results = (2..5).map(|store| region.send_request(store, build_request(abort.id.session, 1, 1, CLAIM)));
     let is_granted = results.all(|result| result.status == Granted && result.coverage_ms >= 1000);
     assert!(!(is_registered && is_granted), "known issue: the former voters grant the claim of an aborted transaction");
+}
+
+/// The stores 6 and 7 are down and host nothing, and the skipped version has changed another shard.
+#[test]
+#[should_panic(expected = "known issue")]
+fn keep_the_coverage_after_a_skipped_map_version_while_two_stores_are_down() {
+    let mut region = build_region_with_eight_stores();
+    region.registries.retain(|node, _| node.0 < 6);
+    region.map.version += 1;
+    region.set_voters(0, &[0, 1, 3]);
+    region.advance_time(1);
+    let coverage_ms = region.send_request(0, build_request(build_key(0, 0), 1, 1, CLAIM)).coverage_ms;
+    assert_eq!(coverage_ms, 101_000, "known issue: the voters await a copy from one of the stores 6 and 7");
 }
