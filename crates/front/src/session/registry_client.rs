@@ -272,8 +272,12 @@ impl RegistryClient {
         now: Instant,
     ) {
         let known_version = update_partition_map(&mut self.outbox.maps, router, region).get_version();
-        // A store of release 0.4.0 does not name the version of an older map.
-        let map_version = map_delta.as_ref().map_or(u64::MAX, |delta| delta.changes.version);
+        // A store of release 0.4.0 does not name the version of an older map. The versions of a region that was created
+        // again can be below those of its lost predecessor, whose map the router then keeps.
+        let bootstrap_id = router.get_region_map(region).and_then(|map| map.bootstrap_id);
+        let map_version = (map_delta.as_ref().map(|delta| &delta.changes))
+            .filter(|changes| bootstrap_id.zip(changes.bootstrap_id).is_none_or(|(known_id, id)| known_id == id))
+            .map_or(u64::MAX, |changes| changes.version);
         map_delta.into_iter().for_each(|delta| router.update_region_map(context, region, *delta));
         let has_new_map = update_partition_map(&mut self.outbox.maps, router, region).get_version() != known_version;
         let own_region = self.outbox.own_region;
