@@ -10,7 +10,7 @@
   2. It names another partition for the session than the lost map does, because the lost region had gained shards.
 - **Fix of the first case.** The front compares no versions of maps with different `bootstrap_id`.
 - **Tests.** `test_commit_after_the_recreation_of_a_region` fails without the fix. `test_commit_after_the_recreation_of_a_grown_region`
-  is an expected failure, whose case also fails before the copies. The same steps pass without the elections.
+  is an expected failure, whose case also fails before the copies. The first case passes without the elections.
 - **What remains.** The router must replace the map. A different `bootstrap_id` does not say which map is newer, because stores of the lost
   region can return beside the new one. The catalog would have to name the current id.
 - **Cost.** Until it has the new map, the front also counts a voter that knows only former voters.

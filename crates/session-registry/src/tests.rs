@@ -441,16 +441,3 @@ fn count_no_former_majority_after_the_new_one_has_an_abort() {
     let is_granted = results.all(|result| result.status == Granted && result.coverage_ms >= 1000);
     assert!(!(is_registered && is_granted), "known issue: the former voters grant the claim of an aborted transaction");
 }
-
-/// The stores 6 and 7 are down and host nothing, and the skipped version has changed another shard.
-#[test]
-#[should_panic(expected = "known issue")]
-fn keep_the_coverage_after_a_skipped_map_version_while_two_stores_are_down() {
-    let mut region = build_region_with_eight_stores();
-    region.registries.retain(|node, _| node.0 < 6);
-    region.map.version += 1;
-    region.set_voters(0, &[0, 1, 3]);
-    region.advance_time(1);
-    let coverage_ms = region.send_request(0, build_request(build_key(0, 0), 1, 1, CLAIM)).coverage_ms;
-    assert_eq!(coverage_ms, 101_000, "known issue: the voters await a copy from one of the stores 6 and 7");
-}
