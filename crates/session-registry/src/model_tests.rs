@@ -132,20 +132,20 @@ impl Model {
         for (index, store) in self.stores.iter_mut().enumerate() {
             if store.is_connected && self.random.random_bool(get_probability(NodeId(index as u64))) {
                 self.history.push(format!("confirm_map store={index}"));
-                self.network.address.node = NodeId(index as u64);
                 // Below version 5, a voter that stays assumes that it has skipped no membership.
-                let last_map = &self.maps.last().unwrap().0;
-                let is_staying = last_map.shards.iter().any(|(shard, entry)| {
-                    entry.record.voters.contains(&self.network.address.node)
-                        && store.registry.partitions.contains_key(&shard.index)
+                let node = NodeId(index as u64);
+                let is_staying = self.maps.last().unwrap().0.shards.iter().any(|(shard, entry)| {
+                    entry.record.voters.contains(&node) && store.registry.partitions.contains_key(&shard.index)
                 });
                 if is_staying && !is_version_5_active() && !store.registry.is_map_stored {
+                    self.network.address.node = node;
                     for (map, _) in &self.maps[store.map_index..] {
                         store.registry.confirm_map(&mut self.network, map);
                     }
                 }
                 store.map_index = self.maps.len() - 1;
-                store.registry.confirm_map(&mut self.network, last_map);
+                self.network.address.node = NodeId(index as u64);
+                store.registry.confirm_map(&mut self.network, &self.maps[store.map_index].0);
             }
         }
     }
