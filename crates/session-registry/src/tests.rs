@@ -394,6 +394,22 @@ fn keep_the_coverage_when_three_voters_join_after_a_skipped_map_version() {
 }
 
 #[test]
+fn keep_the_coverage_after_a_skipped_map_version_below_cluster_version_5() {
+    for voters in [&[0, 1, 3][..], &[0, 1, 2, 3, 4]] {
+        let mut region = build_region_with_eight_stores();
+        hearthdb_base::cluster_version::set_thread_version(hearthdb_base::cluster_version::SUPPORTED_VERSIONS.min);
+        let claim = build_request(build_key(0, 0), 1, 1, CLAIM);
+        [1, 2].into_iter().for_each(|store| assert_eq!(region.send_request(store, claim).status, Granted));
+        region.map.version += 1;
+        region.set_voters(0, voters);
+        for &store in voters {
+            let result = region.send_request(store, SessionRequest { action: SessionAction::Verify, ..claim });
+            assert_eq!((result.status, result.coverage_ms), (Granted, 100_000), "voters={voters:?} store={store}");
+        }
+    }
+}
+
+#[test]
 fn copy_an_abort_of_a_skipped_map_or_limit_the_coverage() {
     type Fault = fn(&mut Region);
     let faults: [(&str, Fault); 4] = [
