@@ -128,7 +128,7 @@ def test_write_pause_of_a_move_beside_a_bulk_load(small_cluster: Cluster, is_tri
         durations_s.append(time.monotonic() - start_times[-1])
 
     with run_loops([increment_counter, *[load_documents] * (32 if is_triggered else 0)]):
-        is_held = poll_until(lambda: time.monotonic() - start_times[-1] > 0.5, 15)
+        is_held = poll_until(lambda: time.monotonic() - start_times[-1] > 0.5, 60 if is_triggered else 15)
         require_condition(is_held or not is_triggered, "the store holds a write")
         admin.command("moveDatabase", "moving", toRegion=REGIONS[1])
     assert_promise(max(durations_s) <= 3, f"a write waited for {max(durations_s):.1f} s")

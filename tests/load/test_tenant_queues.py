@@ -128,9 +128,9 @@ def test_refused_statements_do_not_delay_a_large_write(cluster: Cluster, is_trig
 @pytest.mark.exclusive
 @pytest.mark.known_issue("Many users' bulk commands delay other users' control commands", is_deterministic=False)
 def test_bulk_commands_of_many_users_do_not_block_revocations(cluster: Cluster, is_triggered: bool) -> None:
-    """60 connections repeat 10,000 creations of one database. Each has its own user, or in the control the same."""
-    users = [f"owner_{index if is_triggered else 0}" for index in range(60)]
-    for user in set(users):
+    """60 connections with a user each repeat the creation of one database, 10,000 times per command or once."""
+    users = [f"owner_{index}" for index in range(60)]
+    for user in users:
         create_user(cluster, user, ("dbOwner", "tenant_1"))
-    command = {"createDatabases": ["tenant_1"] * 10_000, "region": REGIONS[0]}
+    command = {"createDatabases": ["tenant_1"] * (10_000 if is_triggered else 1), "region": REGIONS[0]}
     check_other_users(cluster, Load(users, encode_message("admin", command), len(users)))

@@ -7,8 +7,10 @@ import pytest
 from control import send_command
 from harness import Cluster, assert_promise, require_condition, wait_until
 from markers import with_trigger
+from node_status import wait_until_serving
 from outcomes import Failure, capture_status
 from region_helpers import REGION, add_store, list_stores, wait_for_suspension, wait_until_ready
+from scenarios.lost_disks import restart_with_lost_nodes
 from scenarios.session_commands import FIRST, commit_transaction, connect_named_driver, generate_transaction_fields
 
 pytestmark = pytest.mark.slow
@@ -64,3 +66,26 @@ def test_open_transactions_while_stores_join_beside_a_dead_one(small_cluster: Cl
     wait_until(lambda: list_voters() >= new_stores, "the new stores have joined the old shards", timeout_s=30)
     time.sleep(5)
     check_statuses([capture_status(commit_transaction, database.client, fields) for fields in transactions])
+
+
+@pytest.mark.known_issue("A quorum override loses the history of claims", is_deterministic=False)
+@with_trigger
+def test_first_statement_after_a_quorum_override(small_cluster: Cluster, is_triggered: bool) -> None:
+    """Connections that were idle during the override start transactions. Control: the survivor only restarts."""
+    name = small_cluster.create_named_database().name
+    databases = [connect_named_driver(small_cluster, "nodejs")[name] for _ in range(8)]
+    for database in databases:
+        database.entries.find_one()
+    survivor, *lost_stores = list_stores(small_cluster)
+    if is_triggered:
+        small_cluster.kill_nodes(*lost_stores)
+        restart_with_lost_nodes(small_cluster)
+    else:
+        small_cluster.restart_node(survivor)
+    wait_until_ready(small_cluster, survivor)
+    wait_until_serving(small_cluster)
+    time.sleep(5)
+    first_statement = {"find": "entries"} | FIRST
+    check_statuses(
+        [capture_status(send_command, each, first_statement | generate_transaction_fields()) for each in databases]
+    )

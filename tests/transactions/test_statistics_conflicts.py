@@ -6,7 +6,7 @@ import pytest
 from pymongo.client_session import ClientSession
 from pymongo.database import Database
 
-from harness import Cluster, Document, assert_promise
+from harness import Cluster, Document, assert_promise, require_condition
 from markers import with_trigger
 from outcomes import capture_status
 
@@ -58,3 +58,20 @@ def test_statistics_include_a_transaction_from_before_their_start(small_cluster:
     assert expected["count"] == DOCUMENT_COUNT + 2
     for field in ("count", "size", "indexSizes"):
         assert actual[field] == expected[field], field
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("The start of the statistics aborts a transaction with over 256 KiB of writes")
+@pytest.mark.parametrize("body_bytes", [400_000, 1000], ids=["trigger", "control"])
+def test_commit_of_large_writes_beside_first_statistics(small_cluster: Cluster, body_bytes: int) -> None:
+    """No other client writes, so the transaction commits."""
+    database = small_cluster.create_named_database()
+    database.entries.insert_many([{"_id": index} for index in range(DOCUMENT_COUNT)])
+    with database.client.start_session() as session:
+        session.start_transaction()
+        database.entries.insert_one({"body": bytes(body_bytes)}, session=session)
+        database.command("dbStats")
+        time.sleep(STATISTICS_DELAY_S)
+        status = capture_status(session.commit_transaction)
+    require_condition(status == "ok" or getattr(status, "code", None) == 112, f"the only error is 112, but {status=}")
+    assert_promise(status == "ok", f"{status=}")
