@@ -44,7 +44,6 @@ def test_first_statement_after_a_restart_beside_a_dead_store(small_cluster: Clus
     )
 
 
-@pytest.mark.known_issue("Stores that join beside a dead one abort open transactions", is_deterministic=False)
 @with_trigger
 def test_open_transactions_while_stores_join_beside_a_dead_one(small_cluster: Cluster, is_triggered: bool) -> None:
     """Read-only transactions stay open while four stores join. Control: no store is dead."""
