@@ -59,6 +59,9 @@ pub struct ShardFormat {
     pub record_keyspace: KeyspaceId,
     /// Reads a page of `record_keyspace`, from a database on. Blocks.
     pub list_copies: fn(&dyn Snapshot, DatabaseId, usize) -> Result<CopyPage, ReadError>,
+    /// Returns whether a database's record in `record_keyspace` has not been compared with the catalog since the quorum
+    /// override of that term. Blocks.
+    pub is_copy_unchecked: fn(&dyn Snapshot, DatabaseId, u64) -> Result<bool, ReadError>,
     /// Adapts an archived row, given as a key and a value, to a new database. Returns the reason if it cannot.
     pub adapt_row: fn(&RestorePlan, &RestoreSchemas, &[u8], &mut Bytes) -> Result<(), String>,
     /// The key of a restored database's `RestoreSource`. It is not archived.
@@ -191,6 +194,7 @@ impl Archiver {
             ArchiveRequest::GetStatus => {
                 self.configuration.start_lookup(context, &self.spool);
                 let mut status = self.rounds.build_status(context, &self.spool, self.bases.has_first_bases());
+                status.has_gap |= self.bases.has_gap();
                 status.error = status.error.or_else(|| self.bases.get_error().map(ToString::to_string));
                 status.error = status.error.or_else(|| self.expiry.describe_error());
                 let describe_error = |copy: &catalog_copy::CatalogCopy| copy.describe_error(context, &self.spool);
