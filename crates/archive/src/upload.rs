@@ -6,6 +6,7 @@
 use crate::base_image::{BasePosition, BaseWriter};
 use crate::crypto::Nonces;
 use crate::error::Result;
+use crate::gaps::extend_gap;
 use crate::layout::{Descriptor, EndReason, Origin, STARTED_OBJECT, StreamObject, StreamPath, build_log_path};
 use crate::object_store::{Bucket, PutMode};
 use crate::ownership::store_writer;
@@ -113,6 +114,9 @@ impl Upload {
                 let object = bucket.seal_value(&mut self.nonces, path, &self.log.period.time);
                 bucket.store.put_objects(vec![object], PutMode::Overwrite)?;
             }
+        }
+        if self.log.scan_position.is_some() {
+            extend_gap(bucket, &mut self.nonces, &self.log, self.watermark)?;
         }
         let closed_logs = self.log.closed_logs.iter();
         let markers = closed_logs.map(|log| bucket.seal_value(&mut self.nonces, build_log_path(*log, "closed"), &()));
