@@ -8,12 +8,15 @@ use crate::exit_code::UsageError;
 use crate::log_writer::LogWriter;
 use crate::workers::{create_front_factory, create_store_factory, find_missed_worker_count};
 use anyhow::{Context, ensure};
+use futures_util::future::maybe_done;
 use hearthdb_base::NodeId;
 use hearthdb_front::FrontOptions;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, Topology};
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::tls::TlsContext;
-use hearthdb_runtime::{AddressSource, Node, NodeOptions, VersionFile, WorkerFactory, listen_for_shutdown_signal};
+use hearthdb_runtime::{
+    AddressSource, Node, NodeOptions, VersionFile, WorkerFactory, listen_for_shutdown_signal, reset_shutdown_signals,
+};
 use rustix::fs::{FileType, fstat};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use std::backtrace::Backtrace;
@@ -23,9 +26,13 @@ use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::num::NonZeroU8;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
+/// Lets the handler of a signal that has arrived finish, also if its thread was preempted.
+const SIGNAL_DELIVERY_TIMEOUT: Duration = Duration::from_millis(250);
 const DEFAULT_CLIENT_PORT: u16 = 27017;
 const MIN_SECRET_LENGTH: usize = 16;
 const PANIC_EXIT_CODE: i32 = 101;
@@ -143,20 +150,21 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
     let version_file = data_path.map(VersionFile::open).transpose();
     let version_file = version_file.map_err(|error| source.locate_error(KeyError::new("data_dir", error)))?;
     let address_source = (role == NodeRole::Front).then(|| create_address_source(source, config.cluster_id.clone()));
-    let mut is_stopping = false;
+    let mut missed_thread_count = None;
     let result = crate::run_async(async {
         let node = Node::bind_ports(options)?.with_version_file(version_file).reload_on_hangup()?;
         let node = node.with_address_source(address_source);
-        let shutdown_signal = listen_for_shutdown_signal()?;
-        let shutdown_request = async {
-            shutdown_signal.await;
-            is_stopping = true;
-        };
-        node.run_workers(factory, shutdown_request).await
+        let mut shutdown_signal = pin!(maybe_done(listen_for_shutdown_signal()?));
+        let result = node.run_workers(factory, &mut shutdown_signal).await;
+        if let Some(thread_count) = result.as_ref().err().and_then(|error| find_missed_worker_count(&config, error)) {
+            // The restart would lose a signal that a handler has received but not reported.
+            reset_shutdown_signals();
+            let is_stopping = tokio::time::timeout(SIGNAL_DELIVERY_TIMEOUT, shutdown_signal).await.is_ok();
+            missed_thread_count = (!is_stopping).then_some(thread_count);
+        }
+        result
     });
-    if let Err(error) = &result
-        && let Some(thread_count) = find_missed_worker_count(&config, error).filter(|_| !is_stopping)
-    {
+    if let Some(thread_count) = missed_thread_count {
         let Err(error) = restart_with_threads(thread_count);
         tracing::error!(%error, thread_count, "cannot restart with the threads that the region's shards need");
     }

@@ -9,3 +9,6 @@
   mistaken `--threads` permanent without any growth.
 - **Test:** `test_former_thread_count_right_after_growth`, which now puts the earlier map back and so needs no race.
 - **Cost:** That store recovers its data twice. The count is read from the text of the rejection, so no message changes. A new or emptied store still exits.
+- **Lost signal.** A model-run test of this fix sent SIGTERM at random times, and the store kept running in 4 of 89 attempts. The handler had received the signal between
+  the workers' failure and the restart. The store now restores the default action first, and then waits 250 ms for a signal that its handler has received.
+  `test_sigterm_beside_the_restart_with_more_threads` repeats those attempts.

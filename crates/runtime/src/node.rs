@@ -174,6 +174,15 @@ pub fn listen_for_shutdown_signal() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
+/// Makes SIGINT and SIGTERM end the process again. No later `listen_for_shutdown_signal` receives them.
+#[allow(unsafe_code)]
+pub fn reset_shutdown_signals() {
+    for signal_number in [libc::SIGINT, libc::SIGTERM] {
+        // SAFETY: The default action runs no code in this process. The call fails only for an invalid number.
+        unsafe { libc::signal(signal_number, libc::SIG_DFL) };
+    }
+}
+
 /// Raises the soft limit on file descriptors to the hard limit, and returns it.
 fn reserve_descriptors(any_socket: &TcpListener) -> anyhow::Result<u64> {
     let maximum = getrlimit(Resource::Nofile).maximum;
