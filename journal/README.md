@@ -177,6 +177,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Simulating recovery, expiry and overload](testing/simulator-recovery.md): what 104,000 passing seeds had missed.
 - [The promise check](testing/promise-check.md): a check that was written from the manual alone.
 - [The promise check of release 0.4.0](testing/final-promise-check.md): every promise and run, and a hang of the Node.js driver.
+- [The check of the core before release 0.5.0](testing/core-check-of-0.5.0.md): every run with 3 and 5 replicas, and why faults must come in bursts.
 - [The differential test](testing/differential-test.md): comparing with MongoDB without running it.
 - [Fuzzing](testing/fuzzing.md): fuzz targets as ordinary tests.
 - [One test runner, and a parallel CI](testing/parallel-ci.md): tests wait for timeouts, so the disk and the ports were the limit.
