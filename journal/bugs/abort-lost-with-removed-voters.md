@@ -73,3 +73,6 @@ No test fails without the restart of a split whose parent changes, or without th
 - Stores of 0.4.0 copy nothing, its fronts check no version, and below version 5 a store ignores skipped maps between two with equal voters.
 - The rule for skipped maps assumes that the stores which it ignores were no majority in between. That is wrong if the one missing store
   was a shard's only voter, or if a membership begins and ends within 5 s between two maps, and most of its voters then fall silent.
+
+**Review by a second model.** Only the nodes of 0.4.0 are beyond a fix. The stricter rules for skipped maps were built and withdrawn because ordinary changes of
+voters then gave 251, and the lease on the map is left to try.

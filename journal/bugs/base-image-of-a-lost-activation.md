@@ -17,3 +17,6 @@ No fix can open it: its key was only in the lost proposal. Nothing else in that 
 **Test.** `upload_no_base_image_of_an_activation_that_is_lost`.
 
 **Cost.** None. The upload now starts when the activation is applied, instead of at the archiver's next event.
+
+**Review by a second model.** The argument does not hold: in the tested case the lost image only hides the next leader's, which is older, intact and in the
+same stream. Left to try: fall back to that image while its segments remain, and keep it in expiry, which now deletes it once the lost one is older than the retention.

@@ -19,3 +19,5 @@
 - **Tests.** `test_beanie_wait_queue_timeout_at_later_bulk_save`, `test_only_an_application_with_bulk_saves_loses_its_session_at_an_abort`.
   `test_beanie_wait_queue_timeout_at_first_bulk_save` is an expected failure.
 - **Cost.** An application with bulk updates by `_id` gets 112 when it reuses a session object after a read-only abort, unless it opts out.
+- **Review by a second model.** The argument holds for an application's very first bulk save, because 0.4.0 permits the reuse that a fix must refuse. It does not
+  hold for a later one on another or a restarted front: replicating the record of applications is left to try.

@@ -18,3 +18,5 @@
   `test_node_commits_nothing_after_a_caught_first_error`. `test_held_error_covers_a_late_first_statement` is an expected failure.
 - **Cost.** Such a statement takes up to 66 s instead of 1 s to fail, also if the front has merely restarted during an outage of those
   voters. A transaction that the front knows is not held. After a notice, a control command of that session object can need a repetition.
+- **Review by a second model.** The argument holds for a client's timeout and for a late first statement, which can outlast any finite hold. For the other
+  drivers' concurrent first statements it is a trade-off: holding their errors too is untried, and would keep those clients on a cut-off front for 66 s.

@@ -19,3 +19,5 @@
   reply that is sent first can arrive last. A resent first statement can leave before the other region's reply has arrived.
 - **Test.** The case `node` of `test_one_part_starts_through_a_load_balancer_of_two_regions`, `test_split_transaction_after_healed_isolation` and `test_transaction_through_a_cut_off_region_commits_nothing`, among
   others, are expected failures.
+- **Review by a second model.** The argument holds for a new session, but not for one that a restart or an eviction has made unknown: those stores
+  know that they have lost records. Left to try: await the notice only while they may have lost one within `NOTICE_RETENTION`, which helps unless the regions are cut apart.

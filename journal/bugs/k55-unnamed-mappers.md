@@ -7,3 +7,4 @@
   any slow client delay other writers by 250 ms. A rerun that sends no statement, or the application's repetition in a new session,
   gives a server nothing to refuse.
 - **Test.** `test_unnamed_mapper_with_conflict` is an expected failure.
+- **Review by a second model.** The argument holds: a plain program can send the same requests, and its rerun must commit.

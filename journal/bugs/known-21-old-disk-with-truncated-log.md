@@ -20,3 +20,6 @@ Rejected: starting a recreated catalog at a term from the wall clock, because te
 **Its tests.** `elect_no_replica_of_another_history_whose_truncated_log_has_a_late_restart`, `test_old_catalog_disk_with_a_truncated_restart`.
 
 **Its cost.** One registration in each membership, and one message variant. A catalog that was created again before `upgrade finalize` has no id.
+
+**Review by a second model.** The case before `upgrade finalize` has no attempt or argument. Left to try: a leader adds a founding id to a group without one
+once cluster version 5 is active, which would leave only the restarts that precede the finalization.

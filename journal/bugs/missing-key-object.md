@@ -23,3 +23,6 @@ at the last upload looks like that. A region restore now reports both, unless th
 it is that of a live one. Without the newest base image, and once the earlier segments have expired, it is that of an idle one. The retention is stored nowhere, and a
 horizon advances only with commits, so a time between the horizon and the retention's start equals one at which the expired database had not existed.
 `test_region_restore_without_an_object_of_release_0_4_0` shows the missing end and base image.
+
+**Review by a second model.** The argument holds for the end, the base image and the retention, but not for a dropped database's key. Left to try:
+`list_keyless_databases` can also report a keyless stream whose base image precedes `--at` and whose end follows it, which is needless only for a time within an aborted restore.

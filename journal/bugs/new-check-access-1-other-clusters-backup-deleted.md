@@ -31,3 +31,6 @@ an ordinary upgrade. A cluster that has not finalized acts like 0.4.0, whose cod
 **Cost.** One small upload per log, and again for each new leader of the shard or the catalog. Logs that ended before `upgrade finalize`
 have no owner, so they stay in a removed region and in a former archive. `erasedKeyCount` omits the keys of a listed archive. A restore and `describeDatabase` read one more object per log. Expiry waits for the
 directory's first response in a term. After a disaster recovery at the old URL, erasures of the old names need the takeover.
+
+**Review by a second model.** The argument holds for the binary of 0.4.0, and for closed logs, whose ids it forgets after their upload. It does not hold for
+the new binary before `upgrade finalize`: its expiry already spares the logs that have an `owner`, and doing the same in `erase_streams` is left to try.

@@ -17,3 +17,6 @@ nearly equal watermarks, so we did not infer periods from watermarks that stand 
 second run the clocks are right, and the shard is idle until it commits and uploads at L. Both leave one segment with the same times, and later
 uploads overwrite the head. A restore to a date before L must fail in the first run, and succeed without that commit in the second, as the manual of 0.4.0 promises
 for an idle database. Modification times would differ, but a copy of the archive changes them. A lead with several uploads could be guessed from their watermarks; that is not built.
+
+**Review by a second model.** The argument holds for a copied archive and one upload. In the original bucket, a segment whose modification time is well before
+its watermark proves a lead, and a copy only makes that time later, so that check is left to try, as is the one for several uploads.

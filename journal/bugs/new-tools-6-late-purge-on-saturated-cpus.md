@@ -16,3 +16,6 @@ can make it late, which the metric now shows.
 **Test.** `test_erasure_on_saturated_cpus.py`, `repeated_requests_neither_postpone_a_purge_nor_are_lost`.
 
 **Cost.** A late purge delays its shard's checkpoints, and so can slow its writers. The queue needs cluster version 5.
+
+**Review by a second model.** No fix meets a fixed deadline on an arbitrarily slow disk, because an erasure needs at least one write. The larger budget
+was a real attempt, and a purge already skips the untouched tables of the oldest run.
