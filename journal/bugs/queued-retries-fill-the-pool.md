@@ -20,5 +20,6 @@
 - **Not built.** A limit on a queue's length, halved after such expiries, would keep the order of the retries that fit. It must reject the others,
   and a driver without backoff repeats those at once.
 - **Test.** `commit_with_more_writers_than_connections`.
-- **Cost.** Writers that all hold a slot for over 250 ms, or a client that stalls for 2 s with over 130 queued retries, also suspend the scheduling.
+- **Cost.** Writers that all hold a slot for over 250 ms, or a client that stalls for 2 s with over 130 queued retries, also suspend the scheduling
+  of the queues [without timely holders](slow-writers-suspend-other-queues.md).
   A full pool still stalls for 2 s in every 22. A mapper's statement that waits there for 250 ms loses its priority.

@@ -1,15 +1,18 @@
 """Checks the connections that a driver opens to a front during its drain."""
 
+import itertools
 import json
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import pytest
 from pymongo import InsertOne, MongoClient, UpdateOne
 from pymongo.server_description import ServerDescription
 
 from faults.fronts import build_uri, connect_to_port, extend_drain, signal_nodes, start_second_front
+from faults.tcp_proxy import Proxy
 from harness import PROGRAM_DIRECTORY, Client, Cluster, assert_promise, require_condition, wait_until
 from markers import with_trigger
 from outcomes import capture_status
@@ -126,3 +129,23 @@ def test_new_client_avoids_a_draining_front(small_cluster: Cluster) -> None:
 
     wait_until(have_all_checks_ended, "the client has checked both fronts")
     assert client.nodes == {("127.0.0.1", ports[1])}
+
+
+@pytest.mark.known_issue("Behind a load balancer, a retry returns to a stopping front", is_deterministic=False)
+@with_trigger
+def test_retry_behind_a_load_balancer(small_cluster: Cluster, is_triggered: bool) -> None:
+    """A write succeeds, although its driver has a connection to a draining front, which the load balancer now omits.
+
+    In the control that front keeps running.
+    """
+    small_cluster.create_named_database().entries.insert_one({})
+    first_port, second_port = start_second_front(small_cluster)
+    balancer = Proxy(small_cluster.base_port + 900, [first_port])
+    small_cluster.cleanup.callback(balancer.close)
+    client = connect_to_port(small_cluster, balancer.port, serverMonitoringMode="poll")
+    client.user_a.entries.find_one()
+    balancer.target_ports = itertools.cycle([second_port])
+    if is_triggered:
+        start_drain(small_cluster)
+    status = capture_status(client.user_a.habits.insert_one, {"_id": 1})
+    assert_promise(status == "ok", f"{status=}")

@@ -10,7 +10,8 @@
 //!
 //! A queued retry occupies a connection of its client. If those fill the client's pool, each holder's next statement waits
 //! there behind further retries, and every slot expires. A queue whose slots only expire therefore suspends the scheduling,
-//! and retries then run at once, like first attempts. That covers all queues, which would otherwise fill the pool in turns.
+//! and retries then run at once, like first attempts. That covers the other queues too, which would fill the pool in turns,
+//! except while their holders finish in time: a full pool would delay those as well.
 //!
 //! # Invariants
 //! Together these rule out a cycle of waits, whatever keys the transactions use and in whatever order.
@@ -90,6 +91,8 @@ pub(super) struct Queue {
     slot_timeout: Duration,
     /// The timeouts of the slots that have expired in a row, while retries were waiting.
     expired_duration: Duration,
+    /// A suspension omits the queue until then, because a holder has finished in time.
+    exempt_until: Instant,
     /// By `Retry::priority`.
     waiting: BTreeMap<u64, SessionKey>,
     last_conflict_at: Instant,
@@ -141,7 +144,7 @@ pub(crate) struct RetryQueues {
     /// The tasks up to this one have waited for a slot to end, so they go ahead of the waiting retries.
     last_admitted_task: TaskId,
     write_priority_holder: Option<TaskId>,
-    /// No retry is queued before this time.
+    /// Before this time, retries wait only in exempt queues.
     suspended_until: Instant,
 }
 
@@ -207,6 +210,7 @@ impl RetryQueues {
                     slot,
                     slot_timeout,
                     expired_duration: Duration::ZERO,
+                    exempt_until: Instant::default(),
                     waiting,
                     last_conflict_at: now,
                     last_writer: TaskId::default(),
@@ -261,8 +265,10 @@ impl RetryQueues {
     /// Queues the first statement of a retry that has no slots. Returns false if the statement can run now.
     pub fn try_enqueue(&mut self, session: SessionKey, task: TaskId, now: Instant) -> bool {
         let Some(retry) = self.retries.get_mut(&session).filter(|retry| retry.is_valid(now)) else { return false };
-        let has_queue = self.queues.iter().any(|queue| retry.queue_ids.contains(&queue.id));
-        if !has_queue || now < self.suspended_until || self.queues.iter().any(|queue| queue.is_held_by(session)) {
+        let is_needed = |queue: &&Queue| retry.queue_ids.contains(&queue.id);
+        let is_scheduled = (self.queues.iter().filter(is_needed).map(|queue| queue.exempt_until).min())
+            .is_some_and(|exempt_until| now >= self.suspended_until || now < exempt_until);
+        if !is_scheduled || self.queues.iter().any(|queue| queue.is_held_by(session)) {
             return false;
         }
         for queue in self.queues.iter_mut().filter(|queue| retry.queue_ids.contains(&queue.id)) {
@@ -356,7 +362,10 @@ impl RetryQueues {
     fn suspend_scheduling(&mut self, now: Instant) {
         self.suspended_until = now + SUSPENSION_DURATION;
         self.queues.iter_mut().for_each(|queue| queue.expired_duration = Duration::ZERO);
-        while let Some(&session) = self.queues.iter().find_map(|queue| queue.waiting.values().next()) {
+        let is_suspended = |queue: &&Queue| now >= queue.exempt_until;
+        while let Some(&session) =
+            self.queues.iter().filter(is_suspended).find_map(|queue| queue.waiting.values().next())
+        {
             self.remove_retry(session).expect("a queued session has a retry");
         }
     }
@@ -439,8 +448,9 @@ impl RetryQueues {
 
     fn release_slots(&mut self, session: SessionKey) {
         for queue in self.queues.iter_mut().filter(|queue| queue.is_held_by(session)) {
+            let Slot::Held { expires_at, .. } = queue.slot else { continue };
             (queue.slot, self.has_slot_ended) = (Slot::Free, true);
-            queue.expired_duration = Duration::ZERO;
+            (queue.expired_duration, queue.exempt_until) = (Duration::ZERO, expires_at + STALL_DURATION);
             queue.slot_timeout = queue.slot_timeout.mul_f64(SLOT_TIMEOUT_DECAY).max(MIN_SLOT_TIMEOUT);
         }
     }

@@ -223,6 +223,33 @@ fn commit_with_more_writers_than_connections() {
     }
 }
 
+/// The writers of account 0 send a request every 200 ms, so all their slots expire.
+#[test]
+fn keep_the_order_of_timely_retries_beside_a_suspended_queue() {
+    let shard = &mut create_habits(Limits::default(), 2);
+    let create_writer = |index, account_id| Transfer {
+        session: Session::new(index),
+        account_ids: vec![account_id],
+        request_count: 0,
+        caller: None,
+        commit_count: 0,
+    };
+    let mut slow_writers = Vec::from_iter((0..10).map(|index| create_writer(index, 0)));
+    let mut fast_writers = Vec::from_iter((10..15).map(|index| create_writer(index, 1)));
+    for second in 0..8 {
+        fast_writers.iter_mut().for_each(|writer| writer.commit_count = 0);
+        for step in 0..500 {
+            if step % 100 == 0 {
+                slow_writers.iter_mut().for_each(|writer| writer.advance_attempt(shard));
+            }
+            fast_writers.iter_mut().for_each(|writer| writer.advance_attempt(shard));
+            shard.advance_time(Duration::from_millis(2));
+        }
+        let commit_counts = Vec::from_iter(fast_writers.iter().map(|writer| writer.commit_count));
+        assert!(commit_counts.iter().all(|count| *count >= 10), "second={second} commit_counts={commit_counts:?}");
+    }
+}
+
 #[test]
 fn select_the_thread_by_measured_time_and_not_by_the_estimate() {
     fn get_slow_time() -> Instant {
