@@ -223,7 +223,7 @@ fn commit_with_more_writers_than_connections() {
     }
 }
 
-/// The writers of account 0 send a request every 200 ms, so all their slots expire.
+/// The writers of account 0 send a request every 300 ms, so all their slots expire.
 #[test]
 fn keep_the_order_of_timely_retries_beside_a_suspended_queue() {
     let shard = &mut create_habits(Limits::default(), 2);
@@ -235,19 +235,22 @@ fn keep_the_order_of_timely_retries_beside_a_suspended_queue() {
         commit_count: 0,
     };
     let mut slow_writers = Vec::from_iter((0..10).map(|index| create_writer(index, 0)));
-    let mut fast_writers = Vec::from_iter((10..15).map(|index| create_writer(index, 1)));
-    for second in 0..8 {
-        fast_writers.iter_mut().for_each(|writer| writer.commit_count = 0);
-        for step in 0..500 {
-            if step % 100 == 0 {
-                slow_writers.iter_mut().for_each(|writer| writer.advance_attempt(shard));
-            }
-            fast_writers.iter_mut().for_each(|writer| writer.advance_attempt(shard));
-            shard.advance_time(Duration::from_millis(2));
+    let mut fast_writers = Vec::from_iter((10..30).map(|index| create_writer(index, 1)));
+    let mut attempt_count = 0;
+    for step in 0..6000 {
+        if step % 150 == 0 {
+            slow_writers.iter_mut().for_each(|writer| writer.advance_attempt(shard));
         }
-        let commit_counts = Vec::from_iter(fast_writers.iter().map(|writer| writer.commit_count));
-        assert!(commit_counts.iter().all(|count| *count >= 10), "second={second} commit_counts={commit_counts:?}");
+        for writer in &mut fast_writers {
+            if writer.receive_response(shard) {
+                attempt_count += i32::from(writer.request_count == 0);
+                writer.send_request(shard);
+            }
+        }
+        shard.advance_time(Duration::from_millis(2));
     }
+    let commit_count = read_count(shard, 1);
+    assert!(attempt_count < 3 * commit_count, "attempt_count={attempt_count} commit_count={commit_count}");
 }
 
 #[test]
