@@ -363,6 +363,23 @@ fn build_region_with_eight_stores() -> Region {
 }
 
 #[test]
+fn keep_the_coverage_beside_two_dead_stores_only_after_a_short_gap_between_maps() {
+    for (gap_s, expected_coverage_ms) in [(1, 103_000), (MAX_SHORT_GAP.as_secs(), 2000)] {
+        let mut region = build_region_with_eight_stores();
+        region.registries.retain(|node, _| node.0 < 6);
+        region.registries.values_mut().for_each(|registry| registry.confirm_map(&mut region.network, &region.map));
+        region.advance_time(gap_s);
+        region.map.version += 1;
+        region.set_voters(0, &[0, 1, 3]);
+        (0..2).for_each(|_| region.advance_time(1));
+        for store in [0, 1, 3] {
+            let result = region.send_request(store, build_request(build_key(0, 0), 1, 1, CLAIM));
+            assert_eq!(result.coverage_ms, expected_coverage_ms, "store={store} gap_s={gap_s}");
+        }
+    }
+}
+
+#[test]
 fn keep_the_coverage_when_three_voters_join_after_a_skipped_map_version() {
     let mut region = build_region_with_eight_stores();
     let claim = build_request(build_key(0, 0), 1, 1, CLAIM);
@@ -373,6 +390,22 @@ fn keep_the_coverage_when_three_voters_join_after_a_skipped_map_version() {
     for store in 3..6 {
         let result = region.send_request(store, SessionRequest { action: SessionAction::Verify, ..claim });
         assert_eq!((result.status, result.coverage_ms), (Granted, 103_000), "store={store}");
+    }
+}
+
+#[test]
+fn keep_the_coverage_after_a_skipped_map_version_below_cluster_version_5() {
+    for voters in [&[0, 1, 3][..], &[0, 1, 2, 3, 4]] {
+        let mut region = build_region_with_eight_stores();
+        hearthdb_base::cluster_version::set_thread_version(hearthdb_base::cluster_version::SUPPORTED_VERSIONS.min);
+        let claim = build_request(build_key(0, 0), 1, 1, CLAIM);
+        [1, 2].into_iter().for_each(|store| assert_eq!(region.send_request(store, claim).status, Granted));
+        region.map.version += 1;
+        region.set_voters(0, voters);
+        for &store in voters {
+            let result = region.send_request(store, SessionRequest { action: SessionAction::Verify, ..claim });
+            assert_eq!((result.status, result.coverage_ms), (Granted, 100_000), "voters={voters:?} store={store}");
+        }
     }
 }
 
