@@ -223,6 +223,36 @@ fn commit_with_more_writers_than_connections() {
     }
 }
 
+/// The writers of account 0 send a request every 300 ms, so all their slots expire.
+#[test]
+fn keep_the_order_of_timely_retries_beside_a_suspended_queue() {
+    let shard = &mut create_habits(Limits::default(), 2);
+    let create_writer = |index, account_id| Transfer {
+        session: Session::new(index),
+        account_ids: vec![account_id],
+        request_count: 0,
+        caller: None,
+        commit_count: 0,
+    };
+    let mut slow_writers = Vec::from_iter((0..10).map(|index| create_writer(index, 0)));
+    let mut fast_writers = Vec::from_iter((10..30).map(|index| create_writer(index, 1)));
+    let mut attempt_count = 0;
+    for step in 0..6000 {
+        if step % 150 == 0 {
+            slow_writers.iter_mut().for_each(|writer| writer.advance_attempt(shard));
+        }
+        for writer in &mut fast_writers {
+            if writer.receive_response(shard) {
+                attempt_count += i32::from(writer.request_count == 0);
+                writer.send_request(shard);
+            }
+        }
+        shard.advance_time(Duration::from_millis(2));
+    }
+    let commit_count = read_count(shard, 1);
+    assert!(attempt_count < 3 * commit_count, "attempt_count={attempt_count} commit_count={commit_count}");
+}
+
 #[test]
 fn select_the_thread_by_measured_time_and_not_by_the_estimate() {
     fn get_slow_time() -> Instant {
