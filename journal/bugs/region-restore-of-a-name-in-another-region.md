@@ -13,3 +13,6 @@
 - **Cost.** One read per log of the other regions, for its owner. A log that only 0.4.0 has written has none, so its databases return as before.
 - **Open.** A database that is dropped after the loss of its shard, and whose name gets no other, returns in a later region restore. The drop is also the first step of the
   procedure that restores it, so the archive cannot tell whether it is final. `eraseDatabase` removes it. The same file has an expected failure.
+- **Also open.** A database that has left after its shard's last upload returns in its earlier state, with exit code 0, if the other region's archive is unreachable.
+  Its own archive then has the same objects as without the move, so the only alternative is the rejected failure of every such restore.
+  `test_omit_a_moved_database_while_its_archive_is_unreachable` is an expected failure.

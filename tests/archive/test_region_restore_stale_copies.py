@@ -1,11 +1,12 @@
 """A region restore does not return a database whose end its own archive has missed."""
 
+import re
 import shutil
 from pathlib import Path
 
 import pytest
 
-from archives import FAST_UPLOADS, list_objects, mark_time, wait_for_archive
+from archives import FAST_UPLOADS, list_objects, list_shard_states, mark_time, wait_for_archive
 from bootstrap import find_config_path, run_init
 from harness import Cluster, assert_promise, run_cluster, wait_until
 from markers import with_trigger
@@ -40,6 +41,19 @@ def stop_source(cluster: Cluster, archives: dict[str, ArchiveDirectory], parent:
     cluster.kill_running_nodes()
     archives[HOME].replace_link(archives[HOME].objects)
     return Path(shutil.copy(cluster.directory / "archive.key", parent))
+
+
+def erase_stores(cluster: Cluster, region: str) -> None:
+    stores = cluster.list_nodes("store", region)
+    cluster.kill_nodes(*(store.name for store in stores))
+    for store in stores:
+        shutil.rmtree(store.data_dir)
+
+
+def recreate_region(cluster: Cluster, region: str) -> None:
+    cluster.restart_nodes(*(store.name for store in cluster.list_nodes("store", region)))
+    run_init(find_config_path(cluster.directory), "--region", region)
+    wait_until(lambda: cluster.run_cli("status", "--check", check=False) == "ok", "the cluster is healthy")
 
 
 def test_omit_a_database_whose_name_has_passed_to_another_region(tmp_path: Path) -> None:
@@ -96,16 +110,65 @@ def test_omit_a_database_that_was_dropped_after_the_loss_of_its_shard(tmp_path: 
     with run_cluster(REGIONS, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
         archives = create_archived_databases(source, tmp_path, "dropped")
         if is_triggered:
-            stores = source.list_nodes("store", HOME)
-            source.kill_nodes(*(store.name for store in stores))
-            for store in stores:
-                shutil.rmtree(store.data_dir)
-            source.restart_nodes(*(store.name for store in stores))
-            run_init(find_config_path(source.directory), "--region", HOME)
-            wait_until(lambda: source.run_cli("status", "--check", check=False) == "ok", "the cluster is healthy")
+            erase_stores(source, HOME)
+            recreate_region(source, HOME)
         source.client.drop_database("dropped")
         flush_archives(source)
         key_path = stop_source(source, archives, tmp_path)
+    with run_cluster([HOME], SMALL_CLUSTER) as target:
+        exit_status, output = run_region_restore(target, archives[HOME].url, key_path)
+        names = target.client.list_database_names()
+        assert_promise(exit_status != 0 or not names, f"{names=}: {output}")
+
+
+def test_omit_a_lost_move_once_its_name_has_a_later_database(tmp_path: Path) -> None:
+    """The target of two moves is lost before their upload, and only one of the databases is restored afterwards."""
+    with run_cluster(REGIONS, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
+        archives = create_archived_databases(source, tmp_path, "repaired", "lost")
+        other_archive, time_before_moves = archives[OTHER_REGION], mark_time()
+        other_archive.replace_link(other_archive.regular_file)
+        for name in ("repaired", "lost"):
+            source.client.admin.command("moveDatabase", name, toRegion=OTHER_REGION)
+        erase_stores(source, OTHER_REGION)
+        other_archive.replace_link(other_archive.objects)
+        recreate_region(source, OTHER_REGION)
+        wait_until(lambda: list_shard_states(source.client) == {"healthy"}, "every shard uploads")
+        time_before_repair = mark_time()
+        source.client.admin.command(
+            "restoreDatabase", "repaired", atTime=time_before_moves, replace=True, region=OTHER_REGION
+        )
+        source.client.repaired.entries.insert_one({"_id": 2})
+        time_after_repair = mark_time()
+        wait_for_archive(source.client.repaired, time_after_repair)
+        flush_archives(source)
+        key_path = stop_source(source, archives, tmp_path)
+    with run_cluster(REGIONS, NEAR_REGIONS) as target:
+        for flags, expected_names in [
+            (["--at", time_before_repair.isoformat()], ["lost", "repaired"]),
+            (["--at", time_after_repair.isoformat()], ["lost"]),
+            ([], ["lost"]),
+        ]:
+            exit_status, output = run_region_restore(target, archives[HOME].url, key_path, HOME, *flags)
+            failed_names = sorted(re.findall(r'cannot restore database "(\w+)"', output))
+            assert_promise((exit_status, failed_names) == (1, expected_names), f"{flags=}: {output}")
+        exit_status, output = run_region_restore(target, other_archive.url, key_path, OTHER_REGION)
+        assert exit_status == 0, output
+        assert target.client.repaired.entries.distinct("_id") == [1, 2]
+
+
+@with_trigger
+@pytest.mark.known_issue("A region restore returns a stale copy while another region's archive is unreachable")
+def test_omit_a_moved_database_while_its_archive_is_unreachable(tmp_path: Path, is_triggered: bool) -> None:
+    """The database moves during an outage of its own archive. In the control, the restore can read the other one."""
+    with run_cluster(REGIONS, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
+        archives = create_archived_databases(source, tmp_path, "departed")
+        archives[HOME].replace_link(archives[HOME].regular_file)
+        source.client.admin.command("moveDatabase", "departed", toRegion=OTHER_REGION)
+        source.client.departed.entries.insert_one({"_id": 2})
+        wait_for_archive(source.client.departed, mark_time())
+        key_path = stop_source(source, archives, tmp_path)
+    if is_triggered:
+        archives[OTHER_REGION].replace_link(archives[OTHER_REGION].regular_file)
     with run_cluster([HOME], SMALL_CLUSTER) as target:
         exit_status, output = run_region_restore(target, archives[HOME].url, key_path)
         names = target.client.list_database_names()

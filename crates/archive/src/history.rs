@@ -324,14 +324,14 @@ impl History {
         self.streams.iter().find(is_selected).expect("the plan is one of this history")
     }
 
-    /// Returns the least database and epoch that continue the name after a move or a switch, unless it has no such end.
-    pub fn find_successor(&self, point: RestorePoint) -> Option<(DatabaseId, u64)> {
+    /// Returns the stream that has ended by a move or a switch, and the least database and epoch that continue its name.
+    pub fn find_successor(&self, point: RestorePoint) -> Option<(&Stream, DatabaseId, u64)> {
         let precedes_point =
             |time: CommitTime| !matches!(point, RestorePoint::Time(time_ms) if time.to_unix_ms() > time_ms);
         let stream = self.streams.iter().rfind(|stream| precedes_point(stream.descriptor.start))?;
         match stream.end.filter(|(time, _)| precedes_point(*time))?.1 {
-            EndReason::Moved => Some((stream.descriptor.database, stream.path.stream.epoch + 1)),
-            EndReason::Replaced(database) => Some((database, 1)),
+            EndReason::Moved => Some((stream, stream.descriptor.database, stream.path.stream.epoch + 1)),
+            EndReason::Replaced(database) => Some((stream, database, 1)),
             EndReason::Dropped | EndReason::MovedWithinRegion => None,
         }
     }

@@ -347,15 +347,19 @@ impl RegionReader {
         })
     }
 
-    /// Returns whether the cluster that has written `stream` has given its name to another region's database after the
-    /// log's last upload. In the target cluster, the restore may be meant to replace that one with the lost database.
-    fn is_superseded_elsewhere(&self, stream: &Stream, sibling_streams: &[Stream]) -> bool {
+    /// Returns whether the cluster that has written `stream` has given its name to one of `sibling_streams` after the
+    /// stream's last archived time. In the target cluster, the restore may be meant to replace that one with the lost database.
+    fn is_superseded_elsewhere<'a>(
+        &self,
+        stream: &Stream,
+        mut sibling_streams: impl Iterator<Item = &'a Stream>,
+    ) -> bool {
         let log = stream.path.log;
         let Some(writer_nonces) = self.owners.find_writer(log).filter(|_| !self.is_target_log(log)) else {
             return false;
         };
         // Ids are ordered within a cluster, and times across shards only up to the error of a clock.
-        sibling_streams.iter().any(|other| {
+        sibling_streams.any(|other| {
             other.descriptor.database > stream.descriptor.database
                 && other.get_last_time() > stream.get_last_time()
                 && other.descriptor.start > stream.descriptor.start
@@ -402,7 +406,7 @@ impl RegionReader {
                 if let Some(description) = self.describe_hidden_database(&history, point) {
                     return Err(ArchiveError::NotCovered(format!("{reason}, but {description}")));
                 }
-                let Some((database, epoch)) = history.find_successor(point) else { return Ok(None) };
+                let Some((source, database, epoch)) = history.find_successor(point) else { return Ok(None) };
                 let departed = ArchivedState::Departed { database, epoch, reason };
                 if iterate_copies(database, epoch).any(has_started) {
                     return Ok(None);
@@ -411,7 +415,9 @@ impl RegionReader {
                 if iterate_copies(database, epoch).next().is_some() {
                     return Ok(Some(self.find_joint_state(name, sibling_streams, point)?.unwrap_or(departed)));
                 }
-                return Ok(Some(departed));
+                // The target has failed before it could upload its copy, and the name has got a later database since.
+                let started_streams = sibling_streams.iter().filter(|stream| has_started(stream));
+                return Ok((!self.is_superseded_elsewhere(source, started_streams)).then_some(departed));
             }
             (_, Some(error)) => return Err(error.clone()),
             (result, None) => result?,
@@ -423,7 +429,7 @@ impl RegionReader {
             return Ok(None);
         }
         if matches!(point, RestorePoint::Latest) {
-            if self.is_superseded_elsewhere(stream, &sibling_streams) {
+            if self.is_superseded_elsewhere(stream, sibling_streams.iter()) {
                 return Ok(None);
             }
             if let Some((_, error)) = unreadable_epochs.iter().find(|(epoch, _)| *epoch > plan.stream.epoch) {
