@@ -43,6 +43,10 @@ def stop_source(cluster: Cluster, archives: dict[str, ArchiveDirectory], parent:
     return Path(shutil.copy(cluster.directory / "archive.key", parent))
 
 
+def list_failed_names(output: str) -> list[str]:
+    return sorted(re.findall(r'cannot restore database "(\w+)"', output))
+
+
 def erase_stores(cluster: Cluster, region: str) -> None:
     stores = cluster.list_nodes("store", region)
     cluster.kill_nodes(*(store.name for store in stores))
@@ -149,8 +153,7 @@ def test_omit_a_lost_move_once_its_name_has_a_later_database(tmp_path: Path) -> 
             ([], ["lost"]),
         ]:
             exit_status, output = run_region_restore(target, archives[HOME].url, key_path, HOME, *flags)
-            failed_names = sorted(re.findall(r'cannot restore database "(\w+)"', output))
-            assert_promise((exit_status, failed_names) == (1, expected_names), f"{flags=}: {output}")
+            assert_promise((exit_status, list_failed_names(output)) == (1, expected_names), f"{flags=}: {output}")
         exit_status, output = run_region_restore(target, other_archive.url, key_path, OTHER_REGION)
         assert exit_status == 0, output
         assert target.client.repaired.entries.distinct("_id") == [1, 2]
@@ -173,3 +176,36 @@ def test_omit_a_moved_database_while_its_archive_is_unreachable(tmp_path: Path, 
         exit_status, output = run_region_restore(target, archives[HOME].url, key_path)
         names = target.client.list_database_names()
         assert_promise(exit_status != 0 or not names, f"{names=}: {output}")
+
+
+def test_omit_the_departed_databases_of_a_lost_region_at_a_later_time(tmp_path: Path) -> None:
+    """One database moves after its region's last upload, and another is restored elsewhere after the loss."""
+    with run_cluster(REGIONS, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
+        archives = create_archived_databases(source, tmp_path, "moved", "repaired", "lost")
+        archived_time = mark_time()
+        flush_archives(source)
+        archives[HOME].replace_link(archives[HOME].regular_file)
+        source.client.admin.command("moveDatabase", "moved", toRegion=OTHER_REGION)
+        erase_stores(source, HOME)
+        archives[HOME].replace_link(archives[HOME].objects)
+        recreate_region(source, HOME)
+        wait_until(lambda: list_shard_states(source.client) == {"healthy"}, "every shard uploads")
+        time_before_repair = mark_time()
+        source.client.admin.command(
+            "restoreDatabase", "repaired", atTime=archived_time, replace=True, region=OTHER_REGION
+        )
+        source.client.repaired.entries.insert_one({"_id": 2})
+        time_after_repair = mark_time()
+        wait_for_archive(source.client.repaired, time_after_repair)
+        flush_archives(source)
+        key_path = stop_source(source, archives, tmp_path)
+    with run_cluster([HOME], SMALL_CLUSTER) as target:
+        for at_time, expected_names in [(time_before_repair, ["lost", "repaired"]), (time_after_repair, ["lost"])]:
+            exit_status, output = run_region_restore(
+                target, archives[HOME].url, key_path, HOME, "--at", at_time.isoformat()
+            )
+            assert_promise((exit_status, list_failed_names(output)) == (1, expected_names), f"{at_time=}: {output}")
+        exit_status, output = run_region_restore(
+            target, archives[HOME].url, key_path, HOME, "--at", archived_time.isoformat()
+        )
+        assert (exit_status, sorted(target.client.list_database_names())) == (0, ["lost", "moved", "repaired"]), output

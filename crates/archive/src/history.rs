@@ -336,6 +336,12 @@ impl History {
         }
     }
 
+    /// Returns the last stream if it has no end, and its log's uploads end before `point`.
+    pub fn find_stopped_stream(&self, point: RestorePoint) -> Option<&Stream> {
+        let RestorePoint::Time(time_ms) = point else { return None };
+        self.streams.last().filter(|stream| stream.end.is_none() && stream.get_last_time().to_unix_ms() <= time_ms)
+    }
+
     /// Returns the last stream without an end whose database is not the name's latest, and the streams that follow it.
     /// Its log has stopped before the name passed on, as after the loss of its shard or its cluster.
     pub fn find_superseded_stream(&self) -> Option<(&Stream, &[Stream])> {

@@ -401,6 +401,11 @@ impl RegionReader {
             sibling_streams.iter().filter(is_copy)
         };
         let has_started = |stream: &Stream| !matches!(point, RestorePoint::Time(time_ms) if stream.descriptor.start.to_unix_ms() > time_ms);
+        let iterate_started_streams = || sibling_streams.iter().filter(|stream| has_started(stream));
+        let has_left_region = |stream: &Stream| {
+            iterate_copies(stream.descriptor.database, stream.path.stream.epoch + 1).any(has_started)
+                || self.is_superseded_elsewhere(stream, iterate_started_streams())
+        };
         let plan = match (history.build_plan(point, 0), head_error) {
             (Err(ArchiveError::NotFound(reason)), _) => {
                 if let Some(description) = self.describe_hidden_database(&history, point) {
@@ -416,10 +421,15 @@ impl RegionReader {
                     return Ok(Some(self.find_joint_state(name, sibling_streams, point)?.unwrap_or(departed)));
                 }
                 // The target has failed before it could upload its copy, and the name has got a later database since.
-                let started_streams = sibling_streams.iter().filter(|stream| has_started(stream));
-                return Ok((!self.is_superseded_elsewhere(source, started_streams)).then_some(departed));
+                return Ok((!self.is_superseded_elsewhere(source, iterate_started_streams())).then_some(departed));
             }
             (_, Some(error)) => return Err(error.clone()),
+            // The log of a lost shard never reaches `point`, and records no end.
+            (Err(ArchiveError::NotCovered(_)), None)
+                if history.find_stopped_stream(point).is_some_and(has_left_region) =>
+            {
+                return Ok(None);
+            }
             (result, None) => result?,
         };
         let stream @ Stream { descriptor, end, .. } = history.get_stream(&plan);
