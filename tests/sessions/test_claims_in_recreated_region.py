@@ -1,7 +1,8 @@
-"""A front that keeps the map of a lost region must still claim transactions at the stores of the new one."""
+"""A front whose map placement has lost must still claim transactions, in a new region or in one on old disks."""
 
 import shutil
 from contextlib import ExitStack
+from pathlib import Path
 
 import pymongo
 import pytest
@@ -65,10 +66,37 @@ def test_commit_after_the_recreation_of_a_region(small_cluster: Cluster) -> None
     assert_commits_after_recreation(small_cluster)
 
 
-@pytest.mark.known_issue("A front keeps the shards of a region that was created again", is_deterministic=False)
 def test_commit_after_the_recreation_of_a_grown_region(small_cluster: Cluster) -> None:
     admin = small_cluster.client.admin
     admin.command("configureRegion", LOST_REGION, minShards=24)
     wait_until(lambda: len(admin.command("describeRegion", LOST_REGION)["shards"]) >= 24, "the region has 24 shards")
     small_cluster.wait_for_replicas(LOST_REGION)
     assert_commits_after_recreation(small_cluster)
+
+
+def test_commit_after_the_restore_of_all_disks_of_a_region(small_cluster: Cluster, tmp_path: Path) -> None:
+    cluster = small_cluster
+    cluster.create_named_database("user_a", LOST_REGION)
+    cluster.wait_for_replicas(LOST_REGION)
+    stores = [node.name for node in cluster.list_nodes("store", LOST_REGION)]
+    cluster.kill_nodes(*stores)
+    for store in stores:
+        shutil.copytree(cluster.directory / store, tmp_path / store)
+    cluster.restart_nodes(*stores)
+    for store in stores:
+        wait_until_ready(cluster, store)
+    for _ in range(ELECTION_COUNT):
+        restart_placement_leader(cluster)
+    # A front that has also seen the map of the old disks counts the voters that have it.
+    for front in cluster.list_nodes("front"):
+        cluster.restart_node(front.name)
+    clients = {region: cluster.connect_client(region) for region in cluster.regions}
+    require_condition(all(wait_for_commits(client.user_a) for client in clients.values()), "transactions commit")
+
+    cluster.kill_nodes(*stores)
+    for store in stores:
+        shutil.rmtree(cluster.directory / store)
+        shutil.move(tmp_path / store, cluster.directory / store)
+    cluster.restart_nodes(*stores)
+    for region, client in clients.items():
+        assert_promise(wait_for_commits(client.user_a), f"transactions fail through the front of {region}")

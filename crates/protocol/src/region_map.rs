@@ -73,7 +73,7 @@ pub struct RegionMap {
     pub shards: BTreeMap<ShardId, Versioned<ShardRecord>>,
 }
 
-/// The records that changed after `base_version`.
+/// The records that changed after `base_version`, or the result of `RegionMap::build_replacement`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RegionMapDelta {
     pub base_version: u64,
@@ -105,14 +105,28 @@ impl RegionMap {
         RegionMapDelta { base_version, changes }
     }
 
-    /// Returns whether `delta` continues this map and is newer than it.
+    /// Returns the delta that replaces a map with the higher `lost_version` by this one. Release 0.4.0 ignores it.
+    pub fn build_replacement(&self, lost_version: u64) -> RegionMapDelta {
+        assert!(lost_version > self.version, "lost_version={lost_version} is not above version={}", self.version);
+        RegionMapDelta { base_version: lost_version, changes: self.clone() }
+    }
+
+    /// `compute_delta` returns no records for a `base_version` above its own.
+    fn is_replaced_by(&self, delta: &RegionMapDelta) -> bool {
+        delta.base_version == self.version && delta.changes.version < self.version && !delta.changes.shards.is_empty()
+    }
+
+    /// Returns whether `delta` continues this map and is newer than it, or replaces it.
     pub fn is_advanced_by(&self, delta: &RegionMapDelta) -> bool {
-        (delta.base_version..delta.changes.version).contains(&self.version)
+        (delta.base_version..delta.changes.version).contains(&self.version) || self.is_replaced_by(delta)
     }
 
     /// Ignores a `delta` for which `is_advanced_by` is false.
     pub fn apply_delta(&mut self, delta: RegionMapDelta) {
         if self.is_advanced_by(&delta) {
+            if self.is_replaced_by(&delta) {
+                self.shards.clear();
+            }
             (self.bootstrap_id, self.version) = (delta.changes.bootstrap_id, delta.changes.version);
             self.stores.extend(delta.changes.stores);
             self.shards.extend(delta.changes.shards);
@@ -140,6 +154,21 @@ mod tests {
             (ShardId { region: RegionId(1), index, worker: 0 }, Versioned { version, record: ShardRecord::default() })
         };
         RegionMap { version, shards: shard_indexes.iter().map(build_entry).collect(), ..RegionMap::default() }
+    }
+
+    #[test]
+    fn replace_only_the_map_with_the_lost_version() {
+        let restored_map = build_map(5, &[2]);
+        for (delta, expected_map) in [
+            (restored_map.build_replacement(9), &restored_map),
+            (restored_map.build_replacement(8), &build_map(9, &[2, 3])),
+            (restored_map.compute_delta(9), &build_map(9, &[2, 3])),
+            (restored_map.compute_delta(0), &build_map(9, &[2, 3])),
+        ] {
+            let mut map = build_map(9, &[2, 3]);
+            map.apply_delta(delta);
+            assert_eq!(&map, expected_map);
+        }
     }
 
     #[test]

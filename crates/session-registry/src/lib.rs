@@ -1,6 +1,7 @@
 //! One store worker's part of the registry that `hearthdb_protocol::session_registry` describes. It exists only in memory.
 
 mod generations;
+mod lost_versions;
 #[cfg(test)]
 mod model_tests;
 mod partition_map;
@@ -22,6 +23,7 @@ use hearthdb_protocol::session_registry::{
     CopiedRecord, CopyRequest, RequestBatch, ResultBatch, SessionMessage, SessionResult,
 };
 use hearthdb_protocol::worker::Context;
+use lost_versions::LostVersions;
 use reconfiguration::{PartialHistory, Reconfiguration};
 use recovery::{Exports, Recovery, RecoveryCause};
 use relay::Relay;
@@ -131,6 +133,7 @@ pub struct SessionRegistry {
     /// When placement last responded with a map.
     confirmation_time: Option<Instant>,
     map: PartitionMap,
+    lost_versions: LostVersions,
     /// An earlier process may have been a voter in any map up to this version.
     start_version: u64,
     /// The version of the map with which this worker last stopped being a voter, by shard index.
@@ -168,6 +171,7 @@ impl SessionRegistry {
             is_map_stored,
             confirmation_time: None,
             map: PartitionMap::default(),
+            lost_versions: LostVersions::default(),
             start_version: u64::MAX,
             removal_versions: BTreeMap::new(),
             partitions: BTreeMap::new(),
@@ -298,7 +302,11 @@ impl SessionRegistry {
             results.extend(request.token.map(|_| SessionResult { partition, is_recovering, ..result }));
         }
         if !results.is_empty() {
-            let map_delta = Some(Box::new(map.compute_delta(batch.map_version)));
+            let is_lost = batch.map_version > map.version && self.lost_versions.check_version(batch.map_version);
+            let map_delta = Some(Box::new(match is_lost {
+                true => map.build_replacement(batch.map_version),
+                false => map.compute_delta(batch.map_version),
+            }));
             let snapshot_age = self.exports.get_snapshot_age(now);
             let batch = ResultBatch { region: self.region, map_delta, snapshot_age, results };
             context.send_message(from, &Message::Session(SessionMessage::Results(batch)));
@@ -309,12 +317,14 @@ impl SessionRegistry {
     pub fn confirm_map(&mut self, context: &mut dyn Context, map: &RegionMap) {
         self.adopt_map(context, map);
         (self.is_map_stored, self.confirmation_time) = (false, Some(context.get_time()));
+        self.lost_versions.record_confirmation(context.get_time());
     }
 
     fn adopt_map(&mut self, context: &mut dyn Context, map: &RegionMap) {
         if map.version == self.map.get_version() {
             return;
         }
+        self.lost_versions = LostVersions::default();
         let partition_map = self.map.build_successor(map);
         let previous_map = std::mem::replace(&mut self.map, partition_map);
         let is_gap_short = self.confirmation_time.is_some_and(|time| context.get_time() - time < MAX_SHORT_GAP);

@@ -273,7 +273,7 @@ impl RegistryClient {
     ) {
         let known_version = update_partition_map(&mut self.outbox.maps, router, region).get_version();
         // A store of release 0.4.0 does not name the version of an older map. The versions of a region that was created
-        // again can be below those of its lost predecessor, whose map the router then keeps.
+        // again can be below those of its lost predecessor, whose map the router keeps until a store replaces it.
         let bootstrap_id = router.get_region_map(region).and_then(|map| map.bootstrap_id);
         let map_version = (map_delta.as_ref().map(|delta| &delta.changes))
             .filter(|changes| bootstrap_id.zip(changes.bootstrap_id).is_none_or(|(known_id, id)| known_id == id))
