@@ -16,3 +16,5 @@
 - **Also open.** A database that has left after its shard's last upload returns in its earlier state, with exit code 0, if the other region's archive is unreachable.
   Its own archive then has the same objects as without the move, so the only alternative is the rejected failure of every such restore.
   `test_omit_a_moved_database_while_its_archive_is_unreachable` is an expected failure.
+- **Review by a second model.** Neither open case has to be silent. Left to try: archive the catalog's record of a drop on a lost shard, so that a restore into another cluster
+  reports that database, and report a listed archive that `RegionReader::open` cannot read, while still restoring every database.
