@@ -24,7 +24,7 @@ shard. So an erasure now spares the other open ones, and fails with 20 until a t
 (`test_erasure_keeps_the_key_of_release_0_4_0`, `test_expiry_keeps_the_dropped_database_of_release_0_4_0`). After the loss of a shard under 0.4.0, erasing its names needs the takeover.
 
 **Remains.** A closed log without an owner has the same objects whichever cluster wrote it, and sparing it would fail erasures and stop expiry after
-an ordinary upgrade. A cluster that has not finalized acts like 0.4.0, whose code cannot change (`test_release_0_4_0_keeps_the_key_of_another_cluster`).
+an ordinary upgrade. The code of 0.4.0 cannot change (`test_release_0_4_0_keeps_the_key_of_another_cluster`).
 
 **Test.** `tests/archive/test_shared_archive_url.py` and `test_archive_owners.py`.
 
@@ -32,5 +32,6 @@ an ordinary upgrade. A cluster that has not finalized acts like 0.4.0, whose cod
 have no owner, so they stay in a removed region and in a former archive. `erasedKeyCount` omits the keys of a listed archive. A restore and `describeDatabase` read one more object per log. Expiry waits for the
 directory's first response in a term. After a disaster recovery at the old URL, erasures of the old names need the takeover.
 
-**Review by a second model.** The argument holds for the binary of 0.4.0, and for closed logs, whose ids it forgets after their upload. It does not hold for
-the new binary before `upgrade finalize`: its expiry already spares the logs that have an `owner`, and doing the same in `erase_streams` is left to try.
+**Before the finalization.** A second model's review found that the new binary still erased in every log. It now spares the logs that name another owner, and
+fails with 20 if one has a key of the name (`test_erasure_before_the_finalization_keeps_the_key_of_another_cluster`). Its own logs have no owner yet, so it
+erases in all logs without one, also in those of another unfinalized cluster. The takeover that ends the refusal needs the finalization.

@@ -8,7 +8,16 @@ from pathlib import Path
 import pytest
 
 from archives import FAST_UPLOADS, list_objects, mark_time, restore_copy, wait_for_archive
-from harness import Cluster, Database, assert_promise, require_condition, run_cluster, run_hearthdb, wait_until
+from harness import (
+    BINARY_PATH,
+    Cluster,
+    Database,
+    assert_promise,
+    require_condition,
+    run_cluster,
+    run_hearthdb,
+    wait_until,
+)
 from outcomes import capture_status
 from scenarios.archived_regions import HOME, SMALL_CLUSTER, ArchiveDirectory, flush_archives, run_region_restore
 from scenarios.schema_versions import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, describe_after_use
@@ -133,6 +142,32 @@ def test_release_0_4_0_keeps_the_key_of_another_cluster(archive: ArchiveDirector
         archive.configure_region(old_cluster)
         old_cluster.client.admin.command("eraseDatabase", name, check=False)
         assert_promise(count_live_keys(archive) == 1, "the other cluster's key is destroyed")
+
+
+@pytest.mark.slow
+def test_erasure_before_the_finalization_keeps_the_key_of_another_cluster(
+    archive: ArchiveDirectory, key_path: Path
+) -> None:
+    arguments = [*SMALL_CLUSTER, *FAST_UPLOADS, "--set", f"archive.key_file={key_path}"]
+    with (
+        run_cluster([HOME], arguments) as cluster,
+        run_cluster([HOME], arguments, binary=os.environ["HEARTHDB_0_4_0"]) as upgraded_cluster,
+    ):
+        database, at_time = create_archived_database(cluster, archive, "new"), mark_time()
+        create_archived_database(upgraded_cluster, archive, "old")
+        wait_for_archive(upgraded_cluster.create_named_database("unshared"), mark_time())
+        upgraded_cluster.close_clients()
+        upgraded_cluster.stop_nodes()
+        upgraded_cluster.binary = str(BINARY_PATH)
+        upgraded_cluster.start_nodes()
+        admin = upgraded_cluster.client.admin
+        wait_until(lambda: count_live_keys(archive) == 3, "all keys are uploaded")
+
+        assert admin.command("eraseDatabase", "unshared")["erasedKeyCount"] == 1
+        reply = admin.command("eraseDatabase", database.name, check=False)
+        assert count_live_keys(archive) == 1
+        assert reply["code"] == 20 and archive.url in reply["errmsg"]
+        assert restore_copy(database, at_time).entries.distinct("_id") == ["new"]
 
 
 @pytest.mark.slow

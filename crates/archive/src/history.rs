@@ -153,26 +153,29 @@ pub(crate) fn read_streams(bucket: &Bucket, archive: &RegionArchive, name: &str)
 
 /// Destroys the keys of the streams that are not open in one of `current_logs`, and returns their number.
 ///
-/// With `scope`, it spares the logs outside it, and then fails if one has a key of `name`.
+/// It spares the logs outside `scope`, and then fails if one has a key of `name`. Without `scope`, as before cluster
+/// version 5, it spares only those whose owner is not the cluster with `history_nonces`.
 pub(crate) fn erase_streams(
     bucket: &Bucket,
     nonces: &mut Nonces,
     name: &str,
     current_logs: &[LogId],
     scope: Option<&ErasureScope>,
+    history_nonces: &[u64],
 ) -> Result<u64> {
     bucket.verify_manifest()?;
     let mut streams = list_streams(bucket, name)?;
-    let owners = scope.map(|_| LogOwners::read_owners(bucket, &list_logs(bucket)?)).transpose()?.unwrap_or_default();
+    let owners = LogOwners::read_owners(bucket, &list_logs(bucket)?)?;
+    let history_nonces = scope.map_or(history_nonces, |scope| &scope.history_nonces);
     let includes_unowned_logs = scope.is_none_or(|scope| scope.includes_unowned_logs);
     // The cluster's own logs without an owner are current or closed. An open one is that of another cluster, or of a lost shard.
     let stream_logs = Vec::from_iter(BTreeSet::from_iter(streams.keys().map(|path| path.log)));
     let closed_logs = read_log_objects::<()>(bucket, &stream_logs, "closed")?;
     let may_be_foreign = |log| {
-        scope.is_some() && (owners.has_owner(log) || (stream_logs.contains(&log) && !closed_logs.contains_key(&log)))
+        owners.has_owner(log) || (scope.is_some() && stream_logs.contains(&log) && !closed_logs.contains_key(&log))
     };
     let is_owned = |path: &StreamPath| {
-        scope.is_some_and(|scope| owners.is_owned(path.log, &scope.history_nonces))
+        owners.is_owned(path.log, history_nonces)
             || (includes_unowned_logs && (!may_be_foreign(path.log) || current_logs.contains(&path.log)))
     };
     let foreign_streams = streams.extract_if(.., |path, _| !is_owned(path));

@@ -56,12 +56,12 @@ fn run_request(
             ArchiveResponse::Plan(Box::new(plan))
         }
         ArchiveRequest::Erase { query, current_logs } => {
-            erase_archives(settings, &mut nonces, &query, &current_logs, None)?
+            erase_archives(settings, &mut nonces, &query, &current_logs, None, history_nonces)?
         }
         ArchiveRequest::EraseOwned { query, current_logs, mut scope } => {
             // The front has only the nonces that the catalog retains.
             scope.history_nonces.extend(history_nonces);
-            erase_archives(settings, &mut nonces, &query, &current_logs, Some(&scope))?
+            erase_archives(settings, &mut nonces, &query, &current_logs, Some(&scope), history_nonces)?
         }
         ArchiveRequest::GetStatus
         | ArchiveRequest::Flush
@@ -78,10 +78,11 @@ fn erase_archives(
     query: &ArchiveQuery,
     current_logs: &[LogId],
     scope: Option<&ErasureScope>,
+    history_nonces: &[u64],
 ) -> Result<ArchiveResponse> {
     let key_counts = query.archives.iter().map(|archive| {
         let bucket = Bucket::open(settings, archive, query.master_key)?;
-        erase_streams(&bucket, nonces, &query.name, current_logs, scope)
+        erase_streams(&bucket, nonces, &query.name, current_logs, scope, history_nonces)
     });
     // The keys of another cluster in one archive neither stop the erasure in the others, nor hide its failure.
     let mut results = Vec::from_iter(key_counts);

@@ -81,7 +81,7 @@ impl Erasure {
                     Ok(key_count) if is_version_5_active() => {
                         self.find_former_archives(worker, current_logs, key_count)
                     }
-                    Err(error) if error.code == ErrorCode::IllegalOperation => {
+                    Err(error) if error.code == ErrorCode::IllegalOperation && is_version_5_active() => {
                         self.fail_after_erasure(error).find_former_archives(worker, current_logs, 0)
                     }
                     result => (self.respond)(worker, context, result.map(build_reply_fields)),
@@ -160,7 +160,7 @@ fn build_scope(worker: &FrontWorker, includes_unowned_logs: bool) -> ErasureScop
     ErasureScope { history_nonces: worker.directory.iterate_history_nonces().collect(), includes_unowned_logs }
 }
 
-/// Passes the number of destroyed keys to `receive`. Without `scope`, it erases in every log.
+/// Passes the number of destroyed keys to `receive`. Without `scope`, it erases in every log that names no other owner.
 fn erase_archives(
     worker: &mut FrontWorker,
     context: &mut dyn Context,
