@@ -19,10 +19,11 @@ For a log of 0.4.0, which does not record what has expired, a region restore bef
 **In archives of 0.4.0,** an open stream without a key has the objects of a staged database. An aborted restore gets an end, so only one that was running
 at the last upload looks like that. A region restore now reports both, unless the name has another open stream, and exits with code 1.
 
-**Remains, in archives of 0.4.0.** Each state has the same objects as a correct archive. Without the key of a dropped database, it is that of an aborted restore. Without an end,
+**Remains, in archives of 0.4.0.** Each state has the same objects as a correct archive. Without an end,
 it is that of a live one. Without the newest base image, and once the earlier segments have expired, it is that of an idle one. The retention is stored nowhere, and a
 horizon advances only with commits, so a time between the horizon and the retention's start equals one at which the expired database had not existed.
 `test_region_restore_without_an_object_of_release_0_4_0` shows the missing end and base image.
 
-**Review by a second model.** The argument holds for the end, the base image and the retention, but not for a dropped database's key. Left to try:
-`list_keyless_databases` can also report a keyless stream whose base image precedes `--at` and whose end follows it, which is needless only for a time within an aborted restore.
+**The key of a dropped database** was on that list, until a second model's review. A region restore now also reports a keyless stream whose base image precedes `--at` and whose
+end follows it, also if the name has a later database (`test_region_restore_reports_the_missing_key_of_a_dropped_database_of_release_0_4_0`). The report is needless
+for a time within an aborted restore of 0.4.0. `restoreDatabase` and the streams of closed logs still ignore such a loss.

@@ -108,3 +108,30 @@ def test_region_restore_without_an_object_of_release_0_4_0(tmp_path: Path, lost_
         require_condition(lost_object != "control" or exit_status == 0, f"the restore succeeds: {output}")
         counts = [target.client[name].entries.count_documents({}) for name in target.client.list_database_names()]
         assert_promise(exit_status != 0 or counts == ([] if lost_object == "end" else [1]), f"{counts=}: {output}")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_name_reused", [False, True])
+def test_region_restore_reports_the_missing_key_of_a_dropped_database_of_release_0_4_0(
+    tmp_path: Path, is_name_reused: bool
+) -> None:
+    archive = ArchiveDirectory(tmp_path)
+    with run_cluster([HOME], ARGUMENTS, binary=os.environ["HEARTHDB_0_4_0"]) as source:
+        archive.configure_region(source)
+        database, time_before_drop = source.create_named_database(), mark_time()
+        [lost_key_path] = wait_until(lambda: list_objects(archive.objects, "*.key"), "the key is uploaded")
+        source.client.drop_database(database.name)
+        wait_until(lambda: list_objects(archive.objects, "*.end-*"), "the end is uploaded")
+        time_after_drop = mark_time()
+        wait_for_archive(source.create_named_database(database.name if is_name_reused else "later"), mark_time())
+        flush_archives(source)
+        key_path = Path(shutil.copy(source.directory / "archive.key", tmp_path))
+    lost_key_path.unlink()
+    with run_cluster([HOME], SMALL_CLUSTER) as target:
+        exit_status, output = run_region_restore(
+            target, archive.url, key_path, HOME, "--at", time_before_drop.isoformat()
+        )
+        assert exit_status == 1 and lost_key_path.name in output, output
+        for options in (["--at", time_after_drop.isoformat()], []):
+            exit_status, output = run_region_restore(target, archive.url, key_path, HOME, *options)
+            assert exit_status == 0, output

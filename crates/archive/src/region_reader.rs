@@ -297,23 +297,26 @@ impl RegionReader {
         Ok(databases)
     }
 
-    /// Release 0.4.0 writes no receipt of a key, so an open stream without one may be a staged database, or have lost it.
+    /// Release 0.4.0 writes no receipt of a key, so a stream without one that is open at `point` may be a staged
+    /// database, or have lost it.
     fn list_keyless_databases(
         &self,
         objects: &BTreeMap<StreamPath, StreamObjects>,
         point: RestorePoint,
     ) -> Vec<ArchivedDatabase> {
-        let is_open = |(path, objects): &(&StreamPath, &StreamObjects)| {
-            objects.find_end().is_none() && !self.closed_logs.contains(&path.log)
-        };
-        let has_started =
+        let precedes_point =
             |time: CommitTime| !matches!(point, RestorePoint::Time(time_ms) if time.to_unix_ms() > time_ms);
+        let is_open = |(path, objects): &(&StreamPath, &StreamObjects)| {
+            !objects.find_end().is_some_and(precedes_point)
+                && objects.iterate_bases().min().is_none_or(precedes_point)
+                && !self.closed_logs.contains(&path.log)
+        };
         let open_streams = Vec::from_iter(objects.iter().filter(is_open));
         let groups = open_streams.chunk_by(|left, right| left.0.directory == right.0.directory);
         let keyless_streams =
             groups.filter(|group| !group.iter().any(|(_, objects)| objects.is_published())).filter_map(|group| {
                 group.iter().find(|(path, objects)| {
-                    !self.owners.has_owner(path.log) && objects.iterate_bases().any(has_started)
+                    !self.owners.has_owner(path.log) && objects.iterate_bases().any(precedes_point)
                 })
             });
         let build_database = |(path, _): &(&StreamPath, &StreamObjects)| {
