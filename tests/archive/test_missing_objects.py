@@ -1,5 +1,6 @@
 """Restores detect damaged and missing objects, and continue with the other databases."""
 
+import os
 import shutil
 import time
 from pathlib import Path
@@ -78,6 +79,41 @@ def test_restore_without_the_newest_base_image(small_cluster: Cluster, tmp_path:
     require_condition(is_triggered or not isinstance(copy, Failure), f"the restore succeeds: {copy}")
     document_count = None if isinstance(copy, Failure) else copy.entries.count_documents({})
     assert_promise(document_count in (100, None), f"the restored copy has {document_count} of 100 documents")
+
+
+def test_restore_from_the_predecessor_of_a_damaged_base_image(small_cluster: Cluster, tmp_path: Path) -> None:
+    """Changes that exceed 4 MiB and the database's size cause another base image."""
+    configure_archive(small_cluster, f"file://{tmp_path}")
+    database = small_cluster.create_named_database()
+
+    def update_and_list_receipts() -> list[Path]:
+        database.entries.update_one({"_id": 0}, {"$set": {"data": os.urandom(1 << 18)}}, upsert=True)
+        return list_objects(tmp_path, "*.receipt-*")
+
+    receipt_path = wait_until(update_and_list_receipts, "there is a later base image")[-1]
+    flip_bit(receipt_path.with_name(receipt_path.name.replace("receipt", "base") + "-0"))
+    database.entries.insert_one({"_id": 1})
+    assert list(restore_copy(database, mark_time()).entries.find()) == list(database.entries.find())
+
+
+@pytest.mark.slow
+def test_restore_fails_once_the_segments_before_a_damaged_base_image_have_expired(
+    small_cluster: Cluster, tmp_path: Path
+) -> None:
+    """The first, empty image is still present. As in an archive of 0.4.0, the second has no receipt."""
+    configure_archive(small_cluster, f"file://{tmp_path}", retentionSeconds=10)
+    database = small_cluster.create_named_database()
+    database.entries.insert_one({"_id": 1})
+    [receipt_path] = wait_until(lambda: list_objects(tmp_path, "*.receipt-*"), "there is a second base image")
+    first_path, second_path = list_objects(tmp_path, "*.base-*")
+    first_image = first_path.read_bytes()
+    receipt_path.unlink()
+    flip_bit(second_path)
+    # The segments that precede the second base image expire.
+    time.sleep(25)
+    first_path.write_bytes(first_image)
+    copy = capture_outcome(restore_copy, database, mark_time())
+    assert isinstance(copy, Failure) and second_path.name in copy.message, copy
 
 
 @pytest.mark.slow

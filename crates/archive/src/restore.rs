@@ -6,8 +6,8 @@
 use crate::base_image::BasePart;
 use crate::crypto::{Cipher, build_decoding_error};
 use crate::error::{ArchiveError, Result};
-use crate::history::read_streams;
-use crate::layout::{StreamObject, StreamPath};
+use crate::history::{Stream, read_streams};
+use crate::layout::{LogHead, StreamObject, StreamPath};
 use crate::object_store::{Bucket, build_missing_error};
 use crate::record::{Record, Row, decode_group, is_archived_key};
 use crate::segment::{IndexEntry, find_groups};
@@ -16,7 +16,7 @@ use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId};
 use hearthdb_protocol::archive::RestorePlan;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 /// The groups that are read together.
@@ -144,6 +144,32 @@ fn build_missing_parts_error() -> ArchiveError {
     ArchiveError::NotCovered(message.to_owned())
 }
 
+/// Returns the time and the first part of the base image at `base_time`. If that part is damaged, an earlier image replaces
+/// it, provided that the log still has every segment that follows that image.
+fn read_first_part(
+    bucket: &Bucket,
+    cipher: &Cipher,
+    stream: &Stream,
+    head: &LogHead,
+    base_time: CommitTime,
+) -> Result<(CommitTime, BasePart)> {
+    let read_part = |time| BasePart::read_part(bucket, cipher, &stream.path.build_path(StreamObject::Base(time, 0)));
+    let damage = match read_part(base_time) {
+        Err(error @ ArchiveError::Corrupt { .. }) => error,
+        result => return result.map(|part| (base_time, part)),
+    };
+    let earlier_times = BTreeSet::from_iter(stream.objects.iterate_bases().filter(|time| *time < base_time));
+    for time in earlier_times.into_iter().rev() {
+        match read_part(time) {
+            Ok(part) if part.first_sequence >= head.first_sequence => return Ok((time, part)),
+            Ok(_) => break,
+            Err(ArchiveError::Corrupt { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Err(damage)
+}
+
 pub(crate) struct RestoreReader {
     bucket: Bucket,
     cipher: Cipher,
@@ -192,9 +218,10 @@ impl RestoreReader {
             let message = format!("the archived state of database '{}' has just expired or been erased", plan.name);
             return Err(ArchiveError::NotCovered(message));
         };
-        let (cipher, path) = (Cipher::new(&stream.descriptor.key), stream.path);
-        let base_path = path.build_path(StreamObject::Base(base_time, 0));
-        let BasePart { rows, first_sequence, part_count } = BasePart::read_part(&bucket, &cipher, &base_path)?;
+        let cipher = Cipher::new(&stream.descriptor.key);
+        let (base_time, BasePart { rows, first_sequence, part_count }) =
+            read_first_part(&bucket, &cipher, &stream, &head, base_time)?;
+        let path = stream.path;
         // The deleted segments have no commit after the base image, unless a later one has replaced it.
         if first_sequence < head.first_sequence
             && let Some(time) = stream.objects.find_base_receipt(head.horizon).filter(|time| *time > base_time)
