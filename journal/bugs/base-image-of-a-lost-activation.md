@@ -11,12 +11,18 @@ old image counted as one of the new stream. Release 0.4.0 has the same code.
 
 **Fix.** The upload waits until the proposal is applied. The other objects of a stream already came from applied rows.
 
-**Remains.** Such an image that an earlier release has uploaded stays until it expires. It fails the restores up to the stream's next image.
-No fix can open it: its key was only in the lost proposal. Nothing else in that stream has the copy's rows, and the restore fails instead of omitting them.
+**Images of earlier releases.** We had argued that no fix can open such an image, which is true. A second model's review noted that it only hides the next leader's
+intact image. A restore now replaces a damaged image by an earlier one, if the log still has every segment since that one
+(`test_restore_from_the_predecessor_of_a_damaged_base_image`, `test_restore_after_a_failover_during_arrivals_under_release_0_4_0`).
+
+Keeping the intact image beyond its segments would not help: nothing would then tell the lost image from a damaged one with further commits
+(`test_restore_fails_once_the_segments_before_a_damaged_base_image_have_expired`). So expiry deletes the unreadable image while the segments still prove that
+the stream has no commit between the two (`test_expiry_deletes_an_unreadable_base_image_only_if_it_has_no_commit`). It reads only a second image that has no receipt
+and follows the first within 10 minutes.
 
 **Test.** `upload_no_base_image_of_an_activation_that_is_lost`.
 
 **Cost.** None. The upload now starts when the activation is applied, instead of at the archiver's next event.
 
-**Review by a second model.** The argument does not hold: in the tested case the lost image only hides the next leader's, which is older, intact and in the
-same stream. Left to try: fall back to that image while its segments remain, and keep it in expiry, which now deletes it once the lost one is older than the retention.
+**Remains.** The restores that select a lost image still fail if it precedes the intact one, or if that one has expired: before the upgrade, after a
+commit in the segments between the two, or after a clock's lead of over 10 minutes.

@@ -7,11 +7,20 @@ from pathlib import Path
 
 import pytest
 
-from archives import FAST_UPLOADS, mark_time, restore_copy, wait_for_archive
+from archives import FAST_UPLOADS, list_objects, mark_time, restore_copy, wait_for_archive
 from control import wait_for_moves
 from faults.machines import Machine
 from faults.network import PROXY_PORT_OFFSET, ProxiedNetwork
-from harness import BINARY_PATH, Cluster, Database, assert_promise, open_cluster, require_condition, wait_until
+from harness import (
+    BINARY_PATH,
+    Cluster,
+    Database,
+    assert_promise,
+    open_cluster,
+    require_condition,
+    run_cluster,
+    wait_until,
+)
 from markers import with_trigger
 from outcomes import capture_outcome
 from scenarios.archived_regions import HOME, OTHER_REGION, SMALL_CLUSTER, ArchiveDirectory
@@ -39,7 +48,6 @@ def restart_with_clock_shim(cluster: Cluster, network: ProxiedNetwork, name: str
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A failover under 0.4.0 leaves a base image that cannot be opened", is_deterministic=False)
 @with_trigger
 def test_restore_after_a_failover_during_arrivals_under_release_0_4_0(tmp_path: Path, is_triggered: bool) -> None:
     """After the upgrade, each moved database can be restored to a time that follows its move.
@@ -97,3 +105,30 @@ def test_restore_after_a_failover_during_arrivals_under_release_0_4_0(tmp_path: 
         is_expected = all("is damaged" in getattr(failure, "message", "") for failure in failures)
         require_condition(is_expected, f"only damaged objects fail a restore, but {failures=}")
         assert_promise(not failures, f"{len(failures)} restores failed, such as {failures[:1]}")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_commit", [False, True])
+def test_expiry_deletes_an_unreadable_base_image_only_if_it_has_no_commit(tmp_path: Path, has_commit: bool) -> None:
+    """A restored database gets a second image that its key cannot open, like that of a lost activation."""
+    archive = ArchiveDirectory(tmp_path)
+    with run_cluster([HOME], [*SMALL_CLUSTER, *FAST_UPLOADS]) as cluster:
+        archive.configure_region(cluster)
+        source = cluster.create_named_database()
+        source.entries.insert_one({"_id": 1})
+        wait_for_archive(source, mark_time())
+        source_directory = list_objects(archive.objects, "*.key")[0].parent
+        database = restore_copy(source, mark_time())
+        if has_commit:
+            database.entries.insert_one({"_id": 2})
+        wait_for_archive(database, mark_time())
+        first_path = [path for path in list_objects(archive.objects, "*.base-*") if path.parent != source_directory][-1]
+        later_time = int(first_path.suffix.split("-")[1], 16) + 1
+        second_path = first_path.with_suffix(f".base-{later_time:x}-0")
+        second_path.write_bytes(first_path.read_bytes())
+        archive.configure_region(cluster, retentionSeconds=10)
+        wait_until(lambda: not (first_path.exists() and second_path.exists()), "one of the images is deleted")
+        assert (first_path.exists(), second_path.exists()) == (not has_commit, has_commit)
+        if not has_commit:
+            time.sleep(25)
+            assert restore_copy(database, mark_time()).entries.distinct("_id") == [1]

@@ -22,6 +22,7 @@ mod fuzz_tests;
 mod gaps;
 mod history;
 mod layout;
+mod lost_activations;
 mod memory_store;
 mod object_store;
 mod ownership;

@@ -17,6 +17,7 @@ use crate::layout::{
     EXPIRED_DIRECTORY, LOGS_DIRECTORY, LogHead, OWNER_OBJECT, PARTITION_COUNT, StreamObject, StreamObjects, StreamPath,
     build_expired_path, build_log_path, build_partition_path, parse_expired_path, parse_log_id,
 };
+use crate::lost_activations::delete_lost_images;
 use crate::object_store::{Bucket, PutMode};
 use crate::ownership::LogOwners;
 use crate::stream_order::sort_streams;
@@ -132,7 +133,8 @@ impl ExpiryJob {
             // A failed listing indicates an outage.
             let mut paths = bucket.store.list_objects(&build_partition_path(partition))?;
             paths.retain(|path| is_deletable(path));
-            let streams = StreamObjects::group_paths(&paths);
+            let mut streams = StreamObjects::group_paths(&paths);
+            result = result.and(delete_lost_images(bucket, &mut streams, &heads));
             let superseded = self.find_superseded_streams(bucket, &streams, &heads, &expired_logs, &stopped_logs)?;
             result = result.and(self.delete_stream_objects(bucket, &streams, &heads, &expired_logs, &superseded));
             let remaining_streams = streams.iter().filter(|(path, _)| !superseded.contains(path));
