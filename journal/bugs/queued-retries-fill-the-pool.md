@@ -23,3 +23,4 @@
 - **Cost.** Writers that all hold a slot for over 250 ms, or a client that stalls for 2 s with over 130 queued retries, also suspend the scheduling
   of the queues [without timely holders](slow-writers-suspend-other-queues.md).
   A full pool still stalls for 2 s in every 22. A mapper's statement that waits there for 250 ms loses its priority.
+- **Open.** Beside a second client that writes the document, one with a pool of 5 can commit nothing. `test_small_pool_beside_a_second_client` is an expected failure.

@@ -15,5 +15,5 @@
   That ends for the times that a finalized cluster has uploaded.
 - **Open.** Without `--at`, the logs of a lost shard or cluster can hide a shard that has never uploaded. A cluster that runs beside another one at the same URL
   counts as lost during an outage of all its uploads.
-- **Review by a second model.** The open cases have no attempt, argument or test. Left to try: list the ids of the current logs in `schemas` and
+- **Review by a second model.** The open cases have no attempt or argument. Left to try: list the ids of the current logs in `schemas` and
   compare them per cluster also without `--at`, and report a cluster whose last upload follows another's start instead of counting it as lost.
