@@ -14,10 +14,11 @@ import pytest
 from bson import Timestamp
 from pymongo.errors import NetworkTimeout
 from pymongo.monitoring import CommandFailedEvent, CommandListener, CommandStartedEvent, CommandSucceededEvent
+from pymongo.server_description import ServerDescription
 
 from audit_log import list_audit_records
 from control import PASSWORD, create_user, expect_error
-from harness import Client, Cluster, generate_name, run_cluster, wait_until
+from harness import Client, Cluster, assert_promise, generate_name, poll_until, run_cluster, wait_until
 from region_helpers import add_store, run_region, wait_until_ready
 
 REGION = "us-east"
@@ -254,13 +255,48 @@ def use_unknown_driver(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setitem(pymongo.pool_options._METADATA, "driver", {"name": "Unknown", "version": "1.0"})
 
 
+class FrontSelector:
+    """A `server_selector` that sends each command of `client` to the front that `run_command` names."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.ports = [int(node.address.rpartition(":")[2]) for node in cluster.list_nodes("front")]
+        self.front_index = 0
+        self.client = cluster.connect_client(server_selector=self.select_servers)
+
+    def select_servers(self, servers: list[ServerDescription]) -> list[ServerDescription]:
+        return [server for server in servers if server.address[1] == self.ports[self.front_index]]
+
+    def run_command(self, front_index: int, database_name: str, command: dict[str, Any]) -> None:
+        self.front_index = front_index
+        self.client[database_name].command(command)
+
+
 @pytest.mark.usefixtures("use_unknown_driver")
 def test_other_driver_is_not_rejected_after_its_own_commands_on_other_connections(cluster: Cluster) -> None:
-    client, name = cluster.connect_client(), generate_name()
+    selector, name = FrontSelector(cluster), generate_name()
+    # The next test covers a reply between two commands, such as that of a new connection's handshake.
+    for front_index in 0, 1:
+        selector.run_command(front_index, "admin", {"ping": 1})
     for _ in range(10):
-        client.admin.command("createDatabase", name, region=REGION)
-        client[name].command("dropDatabase")
+        selector.run_command(0, "admin", {"createDatabase": name, "region": REGION})
+        selector.run_command(1, name, {"dropDatabase": 1})
     assert {record["outcome"] for record in list_audit_records(cluster, database=name)} == {"ok"}
+
+
+@pytest.mark.known_issue("a reply of a later second replaces the client's catalog position", is_deterministic=False)
+@pytest.mark.usefixtures("use_unknown_driver")
+def test_other_driver_is_not_rejected_after_a_reply_of_a_front_that_lacks_its_command(cluster: Cluster) -> None:
+    """The `ping` must reach the second front after a change of the second, and before that front's next poll."""
+    selector, name = FrontSelector(cluster), generate_name()
+
+    def is_drop_rejected() -> bool:
+        selector.run_command(0, "admin", {"createDatabase": name, "region": REGION})
+        for _ in range(10):
+            selector.run_command(1, "admin", {"ping": 1})
+        selector.run_command(1, name, {"dropDatabase": 1})
+        return bool(list_audit_records(cluster, database=name, outcome="FailedToSatisfyReadPreference"))
+
+    assert_promise(not poll_until(is_drop_rejected, 10, 0), "dropDatabase got 133 after the client's createDatabase")
 
 
 @pytest.mark.usefixtures("use_unknown_driver")

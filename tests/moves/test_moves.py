@@ -156,6 +156,7 @@ def fast_erasure_cluster() -> Iterator[Cluster]:
         yield cluster
 
 
+@pytest.mark.own_process
 @pytest.mark.parametrize("role", ["store", "catalog"])
 @pytest.mark.parametrize("fault", ["kill", "isolate"])
 def test_write_pause_is_bounded_when_a_leader_fails(fast_erasure_cluster: Cluster, fault: str, role: str) -> None:

@@ -5,6 +5,7 @@ import time
 import uuid
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime
 
 from pymongo.client_session import ClientSession
 
@@ -38,7 +39,10 @@ class CounterWriter:
     def write_shared_counter(self) -> None:
         newest_value, start_time = max(self.values, default=0), time.monotonic()
         value = increment_counter(self.database)
-        assert time.monotonic() - start_time <= MAX_WRITE_PAUSE_S, f"a write took {time.monotonic() - start_time} s"
+        duration_s = time.monotonic() - start_time
+        assert duration_s <= MAX_WRITE_PAUSE_S, (
+            f"a write to {self.database.name} took {duration_s} s, and ended at {datetime.now(UTC).isoformat()}"
+        )
         assert value > newest_value, f"a write returned {value} after {newest_value} was acknowledged"
         self.values.append(value)
 
