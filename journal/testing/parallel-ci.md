@@ -52,7 +52,7 @@ inferred: a pause of the pytest worker.
 | Check | Result |
 | --- | --- |
 | The first guess, that a write waits for K68's extension of its deadline | The deadline is up to 9.5 s after the front's last proof, and the catalog had a new leader within about 2 s. The extension does not involve the catalog. |
-| 18 runs of each binary, 4 to 12 at a time | All passed. The slowest write took 1.96 s, and 1.92 s on 2a496928. Of each run's slowest three or four, none began 0.1 to 3 s after the isolation. |
+| 18 runs of each binary, 4 to 12 at a time | All passed. The slowest write took 1.96 s, and 1.92 s on 2a496928. Of each run's slowest three or four, those that began within 3 s after the isolation took at most 0.77 s. |
 | The CI run's logs | No store had an election. Only 2 of the fronts' last 46 slow requests were the timed write, against about a third in passing runs. So most timed threads had probably failed, in all regions. |
 | A full garbage collection in a process that has collected all tests (140,000 objects) | It stops all threads for 0.11 to 0.17 s of CPU time, which was 1.1 to 1.7 s beside 32 busy loops. A worker that has run other tests was not measured. |
 | The same with one test file (43,000 objects) | 0.04 s of CPU time |
