@@ -28,8 +28,8 @@ const FINAL_RESTORE_COUNT: usize = 6;
 const REPEATED_RESTORE_COUNT: usize = 2;
 /// The codes for a time that the archive does not have.
 const REJECTION_CODES: [i32; 2] = [26, 246];
-/// The error of a corrupt or missing object, which no fault of the simulator can explain.
-const CORRUPTION_MESSAGE: &str = "is damaged";
+/// The error of a corrupt or missing object has both parts. No fault of the simulator can explain it, unlike a damaged replica.
+const CORRUPTION_MESSAGE_PARTS: [&str; 2] = ["object", "is damaged"];
 /// Covers the clock skew, and the lead of commit times.
 const TIME_MARGIN_MS: i64 = 1500;
 /// A leader whose clock has jumped by no more keeps it.
@@ -123,7 +123,9 @@ async fn read_restored_lists(driver: &mut Driver, name: &str, time_ms: i64, is_f
     let command = doc! {"restoreDatabase": name, "atTime": DateTime::from_millis(time_ms), "as": &copy_name, "region": REGION_NAMES[0]};
     if let Err(failure) = driver.run_command("admin", &command).await {
         if let Failure::Reply(reply) = &failure {
-            assert!(!reply.get_str("errmsg").unwrap().contains(CORRUPTION_MESSAGE), "{command} fails with {failure:?}");
+            let message = reply.get_str("errmsg").unwrap();
+            let is_corrupt = CORRUPTION_MESSAGE_PARTS.iter().all(|part| message.contains(part));
+            assert!(!is_corrupt, "{command} fails with {failure:?}");
         }
         let is_rejected = failure.get_code().is_some_and(|code| REJECTION_CODES.contains(&code));
         simulation.count_event(if is_rejected { "ArchiveRefused" } else { "ArchiveRestoreFailed" });
