@@ -184,10 +184,17 @@ def test_large_read_after_leader_crash(small_cluster: Cluster, text_bytes: int) 
         )
 
     with ThreadPoolExecutor(1) as executor:
-        read = executor.submit(
-            capture_status, entries.aggregate, [{"$group": group}, {"$match": SLOW_FILTER}, {"$count": "count"}]
-        )
-        require_condition(poll_until(is_running, 10), "the aggregation runs for 1 s")
+        pipeline = [{"$group": group}, {"$match": SLOW_FILTER}, {"$count": "count"}]
+        read = executor.submit(capture_status, entries.aggregate, pipeline)
+        deadline = time.monotonic() + 30
+        while not is_running():
+            require_condition(time.monotonic() < deadline, "the aggregation runs for 1 s")
+            if read.done():
+                # A stall during the calibration has made `length` too small.
+                assert read.result() == "ok"
+                entries.update_many({}, {"$mul": {"length": 2}})
+                read = executor.submit(capture_status, entries.aggregate, pipeline)
+            time.sleep(0.05)
         leader = find_leader(small_cluster)
         require_condition(not read.done(), "the aggregation is still running")
         small_cluster.kill_running_nodes(leader)
