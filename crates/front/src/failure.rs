@@ -6,7 +6,7 @@ use hearthdb_document::{CommandError, ErrorCode};
 pub const TRANSIENT_TRANSACTION_ERROR: &str = "TransientTransactionError";
 pub const RETRYABLE_WRITE_ERROR: &str = "RetryableWriteError";
 pub const RESUMABLE_CHANGE_STREAM_ERROR: &str = "ResumableChangeStreamError";
-const NO_WRITES_PERFORMED: &str = "NoWritesPerformed";
+pub const NO_WRITES_PERFORMED: &str = "NoWritesPerformed";
 const SYSTEM_OVERLOADED_ERROR: &str = "SystemOverloadedError";
 const RETRYABLE_ERROR: &str = "RetryableError";
 /// A rejection costs as much CPU as a statement, so retries must be rare. A driver waits up to four times this long.

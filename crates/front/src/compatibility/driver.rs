@@ -29,6 +29,9 @@ const MIN_LOGIN_LABEL_VERSIONS: [(&str, [u32; 3]); 1] = [("PyMongo", [4, 21, 0])
 /// The drivers with `mishandles_pool_clear`, from the versions that also handle `NoWritesPerformed`.
 const MIN_POOL_CLEAR_VERSIONS: [(&str, [u32; 3]); 2] = [("PyMongo", [4, 4, 0]), ("nodejs", [4, 11, 0])];
 
+/// The drivers with `needs_delayed_pool_clear`, from the versions that are known to retry any write after an overload.
+const MIN_DELAYED_CLEAR_VERSIONS: [(&str, [u32; 3]); 1] = [("PyMongo", [4, 21, 0])];
+
 /// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
 const STATELESS_LIBRARY_NAMES: [&str; 13] = [
     "c",
@@ -131,6 +134,9 @@ pub struct DriverProperties {
     /// If the pool is cleared while they await a connection, PyMongo's mixed bulk write succeeds with only its first request
     /// type, and a transaction of Node.js fails without a retry.
     pub mishandles_pool_clear: bool,
+    /// A cut-off front rejects the requests that wait in the pool before it clears that pool. This needs a streaming monitor,
+    /// which the driver does not use on a function platform (`client.env.name`).
+    pub needs_delayed_pool_clear: bool,
     /// Any end of a `hello` stream is an error for Node.js, which then pauses its pool for up to 10 s and fails the open
     /// transactions without a retry. If the error has an outdated `topologyVersion`, it keeps the pool and polls.
     pub needs_stale_stream_error: bool,
@@ -145,7 +151,8 @@ pub struct DriverProperties {
 impl DriverProperties {
     /// Returns `None` unless `hello` is a connection's first one, which has the driver's metadata.
     pub fn from_handshake(hello: &RawDocument) -> Option<Self> {
-        let driver = hello.get_document("client").ok()?.get_document("driver").ok()?;
+        let client = hello.get_document("client").ok()?;
+        let driver = client.get_document("driver").ok()?;
         let name = driver.get_str("name").ok()?;
         let version = driver.get_str("version").unwrap_or_default();
         let reuses_numbers = name.split('|').any(|part| matches!(part, "nodejs" | "async" | "Motor"));
@@ -168,6 +175,8 @@ impl DriverProperties {
             needs_early_conflicts: mapper.is_some() || has_library("Motor"),
             reports_retry_rejection: has_min_version(name, version, &MIN_LABEL_AWARE_VERSIONS) == Some(false),
             mishandles_pool_clear: has_min_version(name, version, &MIN_POOL_CLEAR_VERSIONS) == Some(true),
+            needs_delayed_pool_clear: has_min_version(name, version, &MIN_DELAYED_CLEAR_VERSIONS) == Some(true)
+                && !client.get_document("env").is_ok_and(|environment| environment.get_str("name").is_ok()),
             login_retry: match has_min_version(name, version, &MIN_LOGIN_LABEL_VERSIONS) {
                 None => LoginRetry::Safe,
                 Some(true) => LoginRetry::UnsafeByLabel,

@@ -6,7 +6,8 @@
 //! - A held `hello` is not a `Connection::request`, so it delays no shutdown, prevents no eviction and has no latency.
 //! - A stream continues during the drain of a shutdown. Its error would make the driver fail the open transactions.
 //! - A streaming monitor ignores its driver's requests for a check, which follow each `ShutdownInProgress`. So the streams
-//!   end when the front begins to redirect, and `hello` has no `topologyVersion` until that has ended.
+//!   end when the front begins to redirect, and `hello` has no `topologyVersion` until that has ended. The end of a
+//!   stream waits while `should_keep_pool` holds for its driver.
 //! - An error has a `topologyVersion` only if the driver must keep its pool, because it ignores a version that it knows.
 //! - A failed login also makes a driver wait for its monitor. So the streams reply early after a temporary refusal.
 
@@ -124,6 +125,10 @@ impl FrontWorker {
         let (now, version) = (self.now, self.find_topology_version());
         // A reply can overtake the error of the login, so one must follow it by a margin.
         let refusal_end_time = self.shared.login_refusal_time.lock().map(|time| time + MAINTENANCE_INTERVAL);
+        let mut connections = self.hello_streams.keys().filter_map(|id| self.connections.get(id));
+        if connections.any(|connection| connection.driver.needs_delayed_pool_clear) {
+            self.isolation.record_stream(now);
+        }
         self.hello_streams.retain(|&id, stream| {
             let serial = stream.serial;
             let is_open = self.connections.get(&id).is_some_and(|connection| connection.request_count == serial);
@@ -147,6 +152,10 @@ impl FrontWorker {
         };
         let Some(stream) = self.hello_streams.remove(&id) else { return };
         if stream.version.is_none() || stream.version != self.find_topology_version() {
+            if self.isolation.should_keep_pool(driver, self.now) {
+                self.hello_streams.insert(id, HelloStream { reply_time: Some(self.now), ..stream });
+                return;
+            }
             let mut failure = Failure::new(ErrorCode::ShutdownInProgress, "this front has reached no region");
             if driver.needs_stale_stream_error {
                 failure = self.add_outdated_version(failure);

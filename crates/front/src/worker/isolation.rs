@@ -9,12 +9,16 @@
 //!   `hello`, whose delay keeps it away. The retry needs a connection after that delay, and those get 133.
 //! - A change stream waits as long as it can, because its resumption ends it if that fails. It then gets that code too.
 //!
+//! PyMongo truncates a bulk write that waits in a pool while that is cleared. So it first gets a code that only ends the
+//! selection of this front, and the error of its `hello` stream clears the pool after the waiting requests have left it.
+//!
 //! Stores that restart reset their connections. After a reset the front holds all requests while the region may be
 //! restarting. Without one it redirects them as soon as no region is reachable, and holds only the retries.
 
+use crate::compatibility::driver::DriverProperties;
 use crate::connection::reply::ClientRequest;
 use crate::data::operation::Operation;
-use crate::failure::{Failure, RESUMABLE_CHANGE_STREAM_ERROR, RequestKind};
+use crate::failure::{Failure, NO_WRITES_PERFORMED, RESUMABLE_CHANGE_STREAM_ERROR, RequestKind};
 use crate::worker::CallOwner;
 use hearthdb_base::{Instant, RegionId};
 use hearthdb_document::ErrorCode;
@@ -32,6 +36,13 @@ const MAX_RESET_AGE: Duration = Duration::from_secs(3);
 /// error would make them drop their connections, and wait for a front instead of reporting the outage.
 pub const UNAVAILABLE_HEARTBEAT_DELAY: Duration = Duration::from_millis(300);
 
+/// After this time without a rejection, no more requests wait in the pools of PyMongo.
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Rejections postpone the clearing of those pools by at most this long after the start of a redirection.
+const MAX_POOL_CLEAR_DELAY: Duration = Duration::from_secs(2);
+/// Longer than the interval at which a worker records its streams.
+const MAX_STREAM_RECORD_AGE: Duration = Duration::from_secs(1);
+
 /// What the workers of one front share while any of them redirects, because a retry can arrive at any worker.
 #[derive(Default)]
 pub struct Redirection {
@@ -41,6 +52,10 @@ pub struct Redirection {
     /// A driver checks the front after `ShutdownInProgress`, so it opens a retry's connection at least
     /// `UNAVAILABLE_HEARTBEAT_DELAY` after this time. An earlier connection carries only first attempts.
     start_time: Instant,
+    /// The latest rejection that has kept a pool of PyMongo.
+    last_rejection_time: Option<Instant>,
+    /// The latest time with a `hello` stream of such a driver. Without a stream, no later error would clear its pool.
+    last_stream_time: Option<Instant>,
     /// The writes that were redirected instead of held. Grows only while the region may be restarting.
     redirected_writes: FxHashSet<TransactionId>,
 }
@@ -59,18 +74,32 @@ pub struct IsolationMonitor {
     last_reset_time: Option<Instant>,
     /// The last time with a revocation proof. A later request keeps its connection, because a new login may fail.
     last_proof_time: Instant,
+    /// The time of the latest `update_state`.
+    update_time: Instant,
 }
 
 impl IsolationMonitor {
     pub fn new(redirection: Arc<Mutex<Redirection>>) -> Self {
-        Self { state: State::Connected, redirection, last_reset_time: None, last_proof_time: Instant::default() }
+        Self {
+            state: State::Connected,
+            redirection,
+            last_reset_time: None,
+            last_proof_time: Instant::default(),
+            update_time: Instant::default(),
+        }
     }
 
     pub fn record_reset(&mut self, now: Instant) {
         self.last_reset_time = Some(now);
     }
 
+    /// Records that a driver with `needs_delayed_pool_clear` has a `hello` stream.
+    pub fn record_stream(&self, now: Instant) {
+        self.redirection.lock().last_stream_time = Some(now);
+    }
+
     pub fn update_state(&mut self, router: &Router<CallOwner>, own_region: RegionId, has_proof: bool, now: Instant) {
+        self.update_time = now;
         if has_proof {
             self.last_proof_time = now;
         }
@@ -116,6 +145,8 @@ impl IsolationMonitor {
     pub fn take_early_redirect(&self, operation: &Operation, open_time: Instant) -> bool {
         match (operation.request.kind, &operation.action) {
             _ if self.state != State::Redirecting => false,
+            // PyMongo omits `txnNumber` from a write that gets its connection while the front is not selectable.
+            (RequestKind::Write, _) => self.should_keep_pool(operation.request.driver, self.update_time),
             (RequestKind::RetryableWrite, DataOperation::Write { id, .. }) => {
                 self.redirection.lock().redirected_writes.insert(*id)
             }
@@ -124,9 +155,23 @@ impl IsolationMonitor {
     }
 
     fn should_report_shutdown(&self, request: &ClientRequest, open_time: Instant) -> bool {
+        let Redirection { start_time, last_rejection_time, .. } = *self.redirection.lock();
+        // A load balancer may have sent the monitor to another front, so that no stream's error has cleared the pool.
+        let may_have_kept_pool = request.driver.needs_delayed_pool_clear && last_rejection_time.is_some();
         matches!(request.kind, RequestKind::Read | RequestKind::FirstStatement { .. })
-            && request.arrival_time <= self.last_proof_time
-            && open_time < self.redirection.lock().start_time + UNAVAILABLE_HEARTBEAT_DELAY
+            && (request.arrival_time <= self.last_proof_time || may_have_kept_pool)
+            && open_time < start_time + UNAVAILABLE_HEARTBEAT_DELAY
+    }
+
+    /// Returns whether requests may still wait in a pool of `driver`, so that no error may clear it.
+    pub fn should_keep_pool(&self, driver: DriverProperties, now: Instant) -> bool {
+        let Redirection { worker_count, start_time, last_rejection_time, last_stream_time, .. } =
+            *self.redirection.lock();
+        driver.needs_delayed_pool_clear
+            && worker_count > 0
+            && last_stream_time.is_some_and(|time| start_time < time + MAX_STREAM_RECORD_AGE)
+            && now
+                < (last_rejection_time.unwrap_or(start_time) + POOL_IDLE_TIMEOUT).min(start_time + MAX_POOL_CLEAR_DELAY)
     }
 
     /// Returns the error to send instead of `failure`. `open_time` is that of the request's connection.
@@ -136,7 +181,16 @@ impl IsolationMonitor {
         }
         let mut redirect = Failure::for_shutdown(request.kind);
         redirect.error.message = format!("this front reaches no region: {}", failure.error.message);
-        if request.kind == RequestKind::RetryableWrite {
+        let can_be_retried = match request.kind {
+            RequestKind::RetryableWrite => true,
+            RequestKind::Write => failure.labels.contains(&NO_WRITES_PERFORMED),
+            _ => !request.may_continue_stream && self.should_report_shutdown(request, open_time),
+        };
+        if can_be_retried && self.should_keep_pool(request.driver, self.update_time) {
+            self.redirection.lock().last_rejection_time = Some(self.update_time);
+            redirect.error.code = ErrorCode::NotPrimaryOrSecondary;
+            redirect
+        } else if request.kind == RequestKind::RetryableWrite {
             Failure { labels: redirect.labels, ..failure }
         } else if request.may_continue_stream {
             // The driver resumes only once, so it must not select this front for that.
