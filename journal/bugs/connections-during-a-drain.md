@@ -17,7 +17,5 @@
 - **Test.** `tests/drivers/test_connections_during_drains.py`.
 - **Cost.** A stop with such clients takes 250 ms longer. An application whose retry fails too sees 13436 instead of 91.
   A load balancer that ignores `/ready` keeps sending connections to a draining front.
-- **Open.** A front that is [cut off](clients-01-drivers-select-a-stopped-front.md) still clears its clients' pools. After a pause of all stores
-  for 4 s, 1 of 915 acknowledged calls was truncated. A connection that is being opened at the exit fails, as [before](k59-mixed-bulk-write-after-a-failed-connection.md).
-- **Review by a second model.** The cut-off case has no attempt or argument, and `test_mixed_bulk_writes_while_a_front_is_cut_off` shows it. Left to try: 13436 for PyMongo there too, which needs another way to keep
-  the driver from that front, because the redirection relies on the cleared pool.
+- **Open.** A connection that is being opened at the exit fails, as [before](k59-mixed-bulk-write-after-a-failed-connection.md).
+  A cut-off front has [its own record](bulk-writes-at-a-cut-off-front.md).
