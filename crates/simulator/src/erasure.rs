@@ -18,10 +18,7 @@ use std::ops::RangeInclusive;
 /// Each run then erases another marker without a quorum, a store or the catalog.
 pub async fn check_erasure(driver: &Driver, database_names: &[String], deadline_seconds: u64) {
     let simulation = &driver.simulation;
-    let slow_job_times =
-        Vec::from_iter(simulation.get_world().nodes.iter().map(|node| node.machine.last_slow_job_time.get()));
-    let start_time = slow_job_times.into_iter().max().unwrap_or(0);
-    simulation.sleep_for(start_time.saturating_sub(simulation.get_time()) + deadline_seconds * SECOND).await;
+    simulation.sleep_for(deadline_seconds * SECOND).await;
     assert_markers_erased(simulation, &[]);
     if simulation.draw_bool(0.5) {
         check_erasure_without_quorum(driver, database_names, deadline_seconds).await;

@@ -32,6 +32,8 @@ use std::sync::Mutex;
 const LOAD_DURATION: u64 = 15 * SECOND;
 /// Leaves time for load after a quorum override has taken effect.
 const LOAD_DURATION_WITH_LOSS: u64 = 22 * SECOND;
+/// Covers a slow job's completion delay of up to 1 s, and the commits of the writes that have waited for the job.
+const SLOW_JOB_COMPLETION_TIME: u64 = 2 * SECOND;
 
 /// What happened in a run that passed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -141,6 +143,7 @@ async fn run_scenario(
     let last_arrival_time = simulation.get_world().network.last_late_arrival_time;
     simulation.sleep_for(last_arrival_time.saturating_sub(simulation.get_time())).await;
     wait_for_recovery(&mut driver).await;
+    wait_for_slow_jobs(&simulation).await;
     drain_feeds(&mut driver).await;
     let names = Vec::from_iter(simulation.history.borrow().databases.keys().cloned());
     for name in &names {
@@ -150,6 +153,16 @@ async fn run_scenario(
     if checks_erasure {
         check_erasure(&driver, &names, erasure_deadline_seconds).await;
         simulation.count_event("ErasureChecked");
+    }
+}
+
+/// A job keeps its delay of up to 100 s after `Fault::SlowDisk` has ended. It may execute a write whose client has timed
+/// out, which must not commit after the final state has been read.
+async fn wait_for_slow_jobs(simulation: &Rc<Simulation>) {
+    let last_job_time = simulation.get_world().nodes.iter().map(|node| node.machine.last_slow_job_time.get()).max();
+    let end_time = last_job_time.unwrap_or(0) + SLOW_JOB_COMPLETION_TIME;
+    if let Some(delay) = end_time.checked_sub(simulation.get_time()) {
+        simulation.sleep_for(delay).await;
     }
 }
 
