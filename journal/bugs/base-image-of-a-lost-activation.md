@@ -24,5 +24,10 @@ and follows the first within 10 minutes.
 
 **Cost.** None. The upload now starts when the activation is applied, instead of at the archiver's next event.
 
-**Remains.** The restores that select a lost image still fail if it precedes the intact one, or if that one has expired: before the upgrade, after a
+**Remains.** The restores that select a lost image still fail if the intact one has expired: before the upgrade, after a
 commit in the segments between the two, or after a clock's lead of over 10 minutes.
+`test_restore_after_release_0_4_0_has_expired_the_intact_base_image` is an expected failure. It passes if the failover interrupts no activation.
+
+We had also listed a lost image that precedes the intact one, but that did not reproduce. In five such failovers with right clocks, all 100 databases were restored to a time
+between the two images of a stream. The stream starts with the next leader's activation, so an earlier time selects the move's source. By the code, a lost image is selected only if the intact one
+follows the stream's start, and the archive then has a gap at that time anyway: the error would name damage instead of the gap.

@@ -24,3 +24,4 @@
   of the queues [without timely holders](slow-writers-suspend-other-queues.md).
   A full pool still stalls for 2 s in every 22. A mapper's statement that waits there for 250 ms loses its priority.
 - **Open.** Beside a second client that writes the document, one with a pool of 5 can commit nothing. `test_small_pool_beside_a_second_client` is an expected failure.
+  So is `test_continuous_commits_with_a_small_pool`, which shows the stall: 40 writers with 10 connections had at most 1 commit a second during it, and about 44 otherwise.

@@ -9,4 +9,4 @@
   and a pool of 5 for each of two fronts, the rate was 194/s, and 183/s without this fix. Each is one run of 8 or 10 s on an overloaded machine.
 - **Test.** `keep_the_order_of_timely_retries_beside_a_suspended_queue`.
 - **Open.** A document whose contention starts or pauses during a suspension has no order until its end. The slow writers themselves needed up to
-  25 attempts instead of 9, at the same rate.
+  25 attempts instead of 9, at the same rate. `test_attempts_of_slow_writers` is an expected failure.

@@ -3,6 +3,8 @@
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -14,7 +16,6 @@ from faults.network import PROXY_PORT_OFFSET, ProxiedNetwork
 from harness import (
     BINARY_PATH,
     Cluster,
-    Database,
     assert_promise,
     open_cluster,
     require_condition,
@@ -28,6 +29,7 @@ from scenarios.upgraded_clusters import finalize_upgrade
 
 # With one move per interval, some are always between the target's seal and its activation.
 DATABASE_COUNT, MOVE_INTERVAL_S = 100, 0.02
+DATABASE_NAMES = [f"user_{index}" for index in range(DATABASE_COUNT)]
 # A restore selects the newest image, so the lost one matters only if its time follows that of the next leader's.
 CLOCK_OFFSET_S = 4
 
@@ -47,32 +49,28 @@ def restart_with_clock_shim(cluster: Cluster, network: ProxiedNetwork, name: str
     return store
 
 
-@pytest.mark.slow
-@with_trigger
-def test_restore_after_a_failover_during_arrivals_under_release_0_4_0(tmp_path: Path, is_triggered: bool) -> None:
-    """After the upgrade, each moved database can be restored to a time that follows its move.
+def open_released_cluster(tmp_path: Path) -> AbstractContextManager[Cluster]:
+    arguments, binary = [*SMALL_CLUSTER, *FAST_UPLOADS, "--rtt-ms", "200-200"], os.environ["HEARTHDB_0_4_0"]
+    return open_cluster(tmp_path / "cluster", [HOME, OTHER_REGION], arguments, None, True, binary)
 
-    One store of the target loses its links to the others, and its clock advances. Control: the moves have ended.
-    """
-    arguments = [*SMALL_CLUSTER, *FAST_UPLOADS, "--rtt-ms", "200-200"]
-    binary = os.environ["HEARTHDB_0_4_0"]
-    with (
-        open_cluster(tmp_path / "cluster", [HOME, OTHER_REGION], arguments, None, True, binary) as cluster,
-        ThreadPoolExecutor(DATABASE_COUNT) as executor,
-    ):
-        network, admin = ProxiedNetwork(cluster), cluster.client.admin
-        names = [store.name for store in cluster.list_nodes("store", OTHER_REGION)]
-        store = restart_with_clock_shim(cluster, network, names[0])
-        ArchiveDirectory(tmp_path).configure_region(cluster, OTHER_REGION)
-        databases = [cluster.client[f"user_{index}"] for index in range(DATABASE_COUNT)]
-        admin.command("createDatabases", [database.name for database in databases], region=HOME)
+
+def run_moves_and_failover(
+    cluster: Cluster, network: ProxiedNetwork, archive: ArchiveDirectory, is_triggered: bool
+) -> datetime:
+    """Returns a time that follows all moves. Unless `is_triggered`, the moves end before the failover."""
+    admin, names = cluster.client.admin, [store.name for store in cluster.list_nodes("store", OTHER_REGION)]
+    store = restart_with_clock_shim(cluster, network, names[0])
+    archive.configure_region(cluster, OTHER_REGION)
+    databases = [cluster.client[name] for name in DATABASE_NAMES]
+    admin.command("createDatabases", DATABASE_NAMES, region=HOME)
+
+    def move_database(index: int) -> None:
+        time.sleep(index * MOVE_INTERVAL_S)
+        admin.command("moveDatabase", databases[index].name, toRegion=OTHER_REGION)
+
+    with ThreadPoolExecutor(DATABASE_COUNT) as executor:
         list(executor.map(lambda database: database.entries.insert_one({"_id": 1}), databases))
         wait_for_archive(cluster.client[f"probe_{OTHER_REGION}"], mark_time())
-
-        def move_database(index: int) -> None:
-            time.sleep(index * MOVE_INTERVAL_S)
-            admin.command("moveDatabase", databases[index].name, toRegion=OTHER_REGION)
-
         moves = [executor.submit(move_database, index) for index in range(DATABASE_COUNT)]
         for move in moves[:1] if is_triggered else moves:
             move.result()
@@ -87,24 +85,68 @@ def test_restore_after_a_failover_during_arrivals_under_release_0_4_0(tmp_path: 
         time.sleep(CLOCK_OFFSET_S)
         at_time = mark_time()
         regions = set(executor.map(lambda database: wait_for_archive(database, at_time)["region"], databases))
-        require_condition(regions == {OTHER_REGION}, "all databases have moved")
+    require_condition(regions == {OTHER_REGION}, "all databases have moved")
+    return at_time
 
-        cluster.binary = str(BINARY_PATH)
-        for process in network.processes.values():
-            process.kill()
-            process.wait()
-        for name in network.nodes:
-            network.start_node(name)
-        finalize_upgrade(cluster)
-        client = cluster.connect_client(OTHER_REGION)
 
-        def restore_ids(database: Database) -> object:
-            return capture_outcome(lambda: restore_copy(client[database.name], at_time).entries.distinct("_id"))
+def upgrade_and_check_restores(cluster: Cluster, network: ProxiedNetwork, at_time: datetime) -> None:
+    cluster.binary = str(BINARY_PATH)
+    for process in network.processes.values():
+        process.kill()
+        process.wait()
+    for name in network.nodes:
+        network.start_node(name)
+    finalize_upgrade(cluster)
+    client = cluster.connect_client(OTHER_REGION)
 
-        failures = [outcome for outcome in executor.map(restore_ids, databases) if outcome != [1]]
-        is_expected = all("is damaged" in getattr(failure, "message", "") for failure in failures)
-        require_condition(is_expected, f"only damaged objects fail a restore, but {failures=}")
-        assert_promise(not failures, f"{len(failures)} restores failed, such as {failures[:1]}")
+    def restore_ids(name: str) -> object:
+        return capture_outcome(lambda: restore_copy(client[name], at_time).entries.distinct("_id"))
+
+    with ThreadPoolExecutor(DATABASE_COUNT) as executor:
+        failures = [outcome for outcome in executor.map(restore_ids, DATABASE_NAMES) if outcome != [1]]
+    is_expected = all("is damaged" in getattr(failure, "message", "") for failure in failures)
+    require_condition(is_expected, f"only damaged objects fail a restore, but {failures=}")
+    assert_promise(not failures, f"{len(failures)} restores failed, such as {failures[:1]}")
+
+
+def has_one_image_per_stream(archive: ArchiveDirectory) -> bool:
+    stream_paths = [path.with_suffix("") for path in list_objects(archive.objects, "*.base-*-0")]
+    return len(stream_paths) == len(set(stream_paths))
+
+
+@pytest.mark.slow
+@with_trigger
+def test_restore_after_a_failover_during_arrivals_under_release_0_4_0(tmp_path: Path, is_triggered: bool) -> None:
+    """After the upgrade, each moved database can be restored to a time that follows its move.
+
+    One store of the target loses its links to the others, and its clock advances. Control: the moves have ended.
+    """
+    with open_released_cluster(tmp_path) as cluster:
+        network = ProxiedNetwork(cluster)
+        at_time = run_moves_and_failover(cluster, network, ArchiveDirectory(tmp_path), is_triggered)
+        upgrade_and_check_restores(cluster, network, at_time)
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("Release 0.4.0 expires the intact base image of an arrival", is_deterministic=False)
+@with_trigger
+def test_restore_after_release_0_4_0_has_expired_the_intact_base_image(tmp_path: Path, is_triggered: bool) -> None:
+    """Each moved database can be restored, although the retention has passed between the failover and the upgrade.
+
+    Control: the moves end before the failover.
+    """
+    with open_released_cluster(tmp_path) as cluster:
+        network, archive = ProxiedNetwork(cluster), ArchiveDirectory(tmp_path)
+        run_moves_and_failover(cluster, network, archive, is_triggered)
+        archive.configure_region(cluster, OTHER_REGION, retentionSeconds=10)
+        # The segments that precede the newest images expire too.
+        time.sleep(25)
+        wait_until(lambda: has_one_image_per_stream(archive), "only the newest images remain")
+        archive.configure_region(cluster, OTHER_REGION, retentionSeconds=3600)
+        at_time = mark_time()
+        for name in DATABASE_NAMES:
+            wait_for_archive(cluster.client[name], at_time)
+        upgrade_and_check_restores(cluster, network, at_time)
 
 
 @pytest.mark.slow
