@@ -26,3 +26,16 @@
   With `retryWrites=false`, a write in those 2 s fails instead of being held.
 - **Open.** If all fronts are cut off, as in a pause of all stores for 3.5 s, pools of 2 still lose 74 and 101 calls (122 before). The cause was
   not traced. Pools of 100 lost none in 2 runs (69 before). PyMongo before 4.21 and polling monitors remain exposed.
+
+**Independent check.** A model-run test counted the applications of each write against its reported outcome, while one front was cut off or all
+stores were paused for 2 to 7 s. It used PyMongo 4.21, synchronous and asynchronous, with one front and with two; `update_many`, `insert_many`,
+single writes, mixed bulk writes, `$merge` and transactions; and pools of 2, `retryWrites=false`, polling and `timeoutMS`. In 89,614 calls of 7 runs,
+no write was applied twice or applied after a rejection, no change stream lost or repeated an event, and no call hung (longest: 9.8 s, and 7.8 s before).
+Mixed bulk writes with pools of 2 were still truncated when all of a client's fronts were cut off: 2 or 3 calls in a run, and 2 to 4 before.
+The promise check with `isolate_front`, `cut_off_region` and `pause_front` kept all 30 promises that it exercised.
+
+- More writes end with error 6 after a short outage, also with default options. By the code, a forwarded write that is not retryable now fails at the
+  start of the redirection instead of being held. With one of two fronts cut off, 20 writes got 6, and none before. With all stores paused for 2 and
+  2.5 s, 76 did, and 22 before. Each is one pair of runs.
+- The fix depends on the client's speed. Its test passed 3 of 3 runs (478 to 498 truncated calls without the fix), but failed with 250 of 1,465 calls
+  while four other clusters shared its 4 cores. The probable cause is the limit of 2 s.
