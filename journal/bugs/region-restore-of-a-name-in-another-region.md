@@ -18,3 +18,9 @@
   `test_omit_a_moved_database_while_its_archive_is_unreachable` is an expected failure.
 - **Review by a second model.** Neither open case has to be silent. Left to try: archive the catalog's record of a drop on a lost shard, so that a restore into another cluster
   reports that database, and report a listed archive that `RegionReader::open` cannot read, while still restoring every database.
+- **Second fix: an unreadable archive.** Without `--at`, the reader compares the archives that it could not open, list or reach with the newest listing of the cluster
+  that has written each database. The command restores everything, users included, then reports those databases and exits with 1, unless it has `--accept-stale`. So a region
+  is still restorable from its own archive. Refusing the databases was rejected for that reason, and reusing `--omit-departed` because that option never returns a stale copy.
+  The test above now passes. **Cost:** a sound restore also exits with 1 while a listed archive is unreadable. **Still open:** an archive of 0.4.0, or a region without an archive, is in no listing.
+  A repetition that skips them all prints the report and exits with 0: failing it too broke `test_restore_two_regions_with_a_moved_database`.
+  A damaged key of a new database of the name counts only if its epoch is higher.

@@ -27,6 +27,7 @@ use std::sync::Arc;
 /// The partitions of the archive that are listed at a time.
 const LISTING_CONCURRENCY: usize = 4;
 const USER_BATCH_SIZE: usize = 1000;
+const MAX_STALE_NAMES: usize = 20;
 
 #[derive(clap::Args)]
 pub struct ArchiveSourceArgs {
@@ -53,6 +54,9 @@ pub struct ArchiveSourceArgs {
     /// Do not fail for a database that had moved away or been replaced, and whose later copy no archive has
     #[arg(long, requires = "archive")]
     omit_departed: bool,
+    /// Do not fail for a restored database that may have been moved or dropped after its last archived commit
+    #[arg(long, requires = "archive")]
+    accept_stale: bool,
 }
 
 /// Returns the URL and the region.
@@ -109,8 +113,15 @@ where
 }
 
 pub async fn restore_region(connection: &Connection, options: RegionRestoreOptions<'_>) -> anyhow::Result<()> {
-    let ArchiveSourceArgs { archive: Some(url), key_file: Some(key_file), at, to_region, other_archive, omit_departed } =
-        options.source
+    let ArchiveSourceArgs {
+        archive: Some(url),
+        key_file: Some(key_file),
+        at,
+        to_region,
+        other_archive,
+        omit_departed,
+        accept_stale,
+    } = options.source
     else {
         unreachable!("--archive requires --key-file");
     };
@@ -159,6 +170,10 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     let is_target_loss = Cell::new(false);
     // Whether a selected database is in a log of the target, and whether one is in another cluster's.
     let (has_target_database, has_other_database) = (Cell::new(false), Cell::new(false));
+    // For each reason, the number of restored databases that may be stale, and some of their names.
+    let stale_databases = RefCell::new(BTreeMap::<String, (usize, Vec<String>)>::new());
+    // A run that only skips them has changed nothing, so it reports them without failing.
+    let has_restored_stale_database = Cell::new(false);
     let restores = databases.try_for_each_concurrent(options.concurrency, async |ArchivedDatabase { name, state }| {
         let name = names_by_directory.get(&name).map_or(name, |name| name.to_string());
         if options.names.is_some() && !missing_names.borrow_mut().remove(&name) {
@@ -169,18 +184,26 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
             Ok(ArchivedState::Departed { .. }) if *omit_departed => return Ok(()),
             Ok(state) => {
                 let schema = find_archived_schema(&reader, &catalogs, &cluster_schemas, &state);
-                let (is_target_database, follows_target_loss) = match &state {
-                    ArchivedState::Restorable { plan, follows_target_loss, .. } => {
+                let (is_target_database, follows_target_loss, stale_reason) = match &state {
+                    ArchivedState::Restorable { plan, follows_target_loss, stale_reason, .. } => {
                         let is_target_log = reader.is_target_log(plan.log);
                         if is_target_log { &has_target_database } else { &has_other_database }.set(true);
-                        (is_target_log, *follows_target_loss)
+                        (is_target_log, *follows_target_loss, stale_reason.clone().filter(|_| !accept_stale))
                     }
-                    ArchivedState::Departed { .. } => (false, false),
+                    ArchivedState::Departed { .. } => (false, false, None),
                 };
                 let result =
                     restore_missing_database(connection, &reader, &name, (state, point), &arguments, schema).await;
                 if follows_target_loss || (is_target_database && matches!(result, Ok(Outcome::Restored))) {
                     is_target_loss.set(true);
+                }
+                if let (Some(reason), Ok(Outcome::Restored | Outcome::Skipped)) = (stale_reason, &result) {
+                    let mut stale_databases = stale_databases.borrow_mut();
+                    let (count, names) = stale_databases.entry(reason).or_default();
+                    *count += 1;
+                    has_restored_stale_database
+                        .set(has_restored_stale_database.get() || matches!(result, Ok(Outcome::Restored)));
+                    names.extend((*count <= MAX_STALE_NAMES).then(|| name.clone()));
                 }
                 result
             }
@@ -214,7 +237,14 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         restore_archived_users(connection, &reader, catalog, predecessor_time_ms, map_region, &mut summary).await?;
     }
     print_reply(bson::serialize_to_document(&summary)?, connection.prints_json)?;
+    for (reason, (count, names)) in stale_databases.into_inner() {
+        eprintln!("{count} databases, including {names:?}, may be stale: {reason}");
+    }
     ensure!(summary.failed == 0, "the restore is incomplete");
+    ensure!(
+        !has_restored_stale_database.get(),
+        "the restore has finished, but some databases may be stale; --accept-stale accepts their last archived state"
+    );
     Ok(())
 }
 

@@ -160,7 +160,6 @@ def test_omit_a_lost_move_once_its_name_has_a_later_database(tmp_path: Path) -> 
 
 
 @with_trigger
-@pytest.mark.known_issue("A region restore returns a stale copy while another region's archive is unreachable")
 def test_omit_a_moved_database_while_its_archive_is_unreachable(tmp_path: Path, is_triggered: bool) -> None:
     """The database moves during an outage of its own archive. In the control, the restore can read the other one."""
     with run_cluster(REGIONS, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
@@ -176,6 +175,16 @@ def test_omit_a_moved_database_while_its_archive_is_unreachable(tmp_path: Path, 
         exit_status, output = run_region_restore(target, archives[HOME].url, key_path)
         names = target.client.list_database_names()
         assert_promise(exit_status != 0 or not names, f"{names=}: {output}")
+        assert (exit_status, names) == ((1, ["departed"]) if is_triggered else (0, [])), output
+        if is_triggered:
+            assert "may be stale" in output and archives[OTHER_REGION].url in output, output
+            new_location = f"{OTHER_REGION}=file://{archives[OTHER_REGION].objects}"
+            exit_status, output = run_region_restore(target, archives[HOME].url, key_path)
+            assert exit_status == 0 and "may be stale" in output, output
+            for flags, expected_names in [(["--accept-stale"], ["departed"]), (["--other-archive", new_location], [])]:
+                target.client.drop_database("departed")
+                exit_status, output = run_region_restore(target, archives[HOME].url, key_path, HOME, *flags)
+                assert (exit_status, target.client.list_database_names()) == (0, expected_names), f"{flags=}: {output}"
 
 
 def test_omit_the_departed_databases_of_a_lost_region_at_a_later_time(tmp_path: Path) -> None:

@@ -12,7 +12,7 @@ use crate::object_store::{Bucket, ObjectStoreFactory};
 use crate::ownership::LogOwners;
 use crate::restore::{RestoreReader, RestoreSource};
 use crate::retention::{list_logs, read_expired_time, read_log_objects, split_results};
-use crate::siblings::{SiblingStreams, Siblings, select_locations};
+use crate::siblings::{Location, SiblingStreams, Siblings, select_locations};
 use crate::undated::{UndatedPeriods, read_undated_periods};
 use crate::upload_progress::{UploadProgress, describe_missing_logs, explain_late_uploads};
 use crate::user_pages::{build_placeholder_user, list_pages, read_page};
@@ -38,6 +38,8 @@ pub enum ArchivedState {
         hidden_database: Option<String>,
         /// Whether the target has written and then lost an earlier database of the name.
         follows_target_loss: bool,
+        /// Why the database may have been dropped or changed after its last archived commit.
+        stale_reason: Option<String>,
     },
     /// The name has passed to `database` at `epoch`, by a move or a switch, and no known archive has that copy at that point.
     Departed { database: DatabaseId, epoch: u64, reason: String },
@@ -69,6 +71,10 @@ pub struct RegionReader {
     target_nonces: Vec<u64>,
     damaged_catalogs: Vec<ArchiveError>,
     siblings: Siblings,
+    /// For each copy of the schemas, its time and where the other regions' archives that it lists are read.
+    listed_locations: BTreeMap<LogId, (i64, BTreeSet<Location>)>,
+    /// The other regions' archives that could not be opened.
+    sibling_errors: BTreeMap<Location, ArchiveError>,
 }
 
 impl RegionReader {
@@ -104,7 +110,7 @@ impl RegionReader {
             split_results::<(i64, CatalogBackup)>(read_log_objects(&bucket, &logs, CATALOG_OBJECT)?);
         let (schema_copies, damaged_schemas) =
             split_results::<(i64, SchemaBackup)>(read_log_objects(&bucket, &logs, SCHEMAS_OBJECT)?);
-        let mut listings = BTreeSet::new();
+        let mut listings = BTreeMap::new();
         let newest_copy = schema_copies.values().max_by_key(|(time_ms, _)| *time_ms);
         let shard_count = newest_copy.map(|(_, backup)| backup.shard_count);
         let shard_counts = schema_copies.iter().map(|(log, (time_ms, backup))| (*log, (*time_ms, backup.shard_count)));
@@ -112,7 +118,8 @@ impl RegionReader {
         let clusters =
             UploadProgress::list_clusters(&owners, &heads, &closed_logs, &start_times, &shard_counts.collect());
         for (log, (time_ms, SchemaBackup { schemas, archives, .. })) in schema_copies {
-            listings.insert(archives.into_iter().map(|archive| (archive.url, archive.region)).collect());
+            let listing = BTreeSet::from_iter(archives.into_iter().map(|archive| (archive.url, archive.region)));
+            listings.insert(log, (time_ms, listing));
             let (catalog_time_ms, catalog) = catalogs.entry(log).or_default();
             (*catalog_time_ms, catalog.schemas) = (time_ms.max(*catalog_time_ms), schemas);
         }
@@ -121,18 +128,28 @@ impl RegionReader {
         // A copy that is only unavailable must not be replaced by its original.
         let has_archive =
             |url: &str, region: &str| matches!(open_archive(url, region), Ok(_) | Err(ArchiveError::Unavailable(_)));
-        let locations = select_locations((url, region), listings, candidate_regions, other_locations, has_archive);
-        let mut siblings = Siblings::default();
+        let all_listings = listings.values().map(|(_, listing)| listing.clone()).collect();
+        let locations = select_locations((url, region), all_listings, candidate_regions, other_locations, has_archive);
+        for (_, listing) in listings.values_mut() {
+            *listing = select_locations((url, region), [listing.clone()].into(), &[], other_locations, has_archive);
+            // One of `other_locations` replaces the listed URL of its region.
+            listing.retain(|location| {
+                other_locations.contains(location) || other_locations.iter().all(|(_, other)| *other != location.1)
+            });
+        }
+        let (mut siblings, mut sibling_errors) = (Siblings::default(), BTreeMap::new());
         for location in &locations {
             match open_archive(&location.0, &location.1)
                 .and_then(|(archive, bucket)| siblings.add_archive(archive, bucket))
             {
                 Err(error) if other_locations.contains(location) => return Err(error),
-                _ => {}
+                result => sibling_errors.extend(result.err().map(|error| (location.clone(), error))),
             }
         }
         Ok(Self {
             siblings,
+            listed_locations: listings,
+            sibling_errors,
             undated_periods: read_undated_periods(&bucket, heads.clone(), Some(now_ms))?,
             gaps: read_log_objects(&bucket, &logs, GAP_OBJECT)?.into_values().collect(),
             expired_time,
@@ -285,16 +302,39 @@ impl RegionReader {
             }
             result => result?,
         };
-        let sibling_directories = self.siblings.list_directories(&partition_path);
+        let (sibling_directories, listing_errors) = self.siblings.list_directories(&partition_path);
         while let Some(name) = streams.last().map(|stream| stream.descriptor.name.clone()) {
             let other_count =
                 streams.iter().rposition(|stream| stream.descriptor.name != name).map_or(0, |index| index + 1);
             let is_in_sibling = sibling_directories.contains(&streams[other_count].path.directory);
             let sibling_streams = if is_in_sibling { self.siblings.read_streams(&name) } else { Default::default() };
-            let state = self.find_state(&name, streams.split_off(other_count), sibling_streams, point).transpose();
+            let read_errors = sibling_streams.errors.clone();
+            let mut state = self.find_state(&name, streams.split_off(other_count), sibling_streams, point).transpose();
+            // A restore to a time needs a stream that covers it, which shows that the database was in the region.
+            if let (Some(Ok(ArchivedState::Restorable { plan, stale_reason, .. })), RestorePoint::Latest) =
+                (&mut state, point)
+            {
+                let errors = self.sibling_errors.iter().chain(&listing_errors).chain(&read_errors);
+                *stale_reason = self.explain_unreadable_sibling(plan.log, errors);
+            }
             databases.extend(state.map(|state| ArchivedDatabase { name, state }));
         }
         Ok(databases)
+    }
+
+    /// Describes the first of `errors` whose archive the writer of `log` has last listed.
+    fn explain_unreadable_sibling<'a>(
+        &self,
+        log: LogId,
+        mut errors: impl Iterator<Item = (&'a Location, &'a ArchiveError)>,
+    ) -> Option<String> {
+        let listings = self.listed_locations.iter().filter(|(other, _)| self.owners.has_same_writer(log, **other));
+        let (_, (_, locations)) = listings.max_by_key(|(_, (time_ms, _))| *time_ms)?;
+        let ((url, region), error) = errors.find(|(location, _)| locations.contains(*location))?;
+        Some(format!(
+            "the archive of region {region:?} at {url}, which would record a move after the last upload, cannot be \
+             read (--other-archive names another URL): {error}"
+        ))
     }
 
     /// Release 0.4.0 writes no receipt of a key, so a stream without one that is open at `point` may be a staged
@@ -385,6 +425,7 @@ impl RegionReader {
             follows_target_loss: self
                 .find_lost_stream(history)
                 .is_some_and(|(lost, _)| self.is_target_log(lost.path.log)),
+            stale_reason: None,
         }
     }
 
@@ -393,7 +434,7 @@ impl RegionReader {
         &self,
         name: &str,
         streams: Vec<Stream>,
-        SiblingStreams { streams: sibling_streams, unreadable_epochs }: SiblingStreams,
+        SiblingStreams { streams: sibling_streams, unreadable_epochs, .. }: SiblingStreams,
         point: RestorePoint,
     ) -> Result<Option<ArchivedState>> {
         let head_error = streams.iter().find_map(|stream| self.damaged_heads.get(&stream.path.log));

@@ -7,10 +7,10 @@ use crate::object_store::Bucket;
 use crate::ownership::LogOwners;
 use crate::retention::{list_logs, read_log_objects};
 use hearthdb_protocol::archive::{LogId, RegionArchive};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A URL and a region.
-type Location = (String, String);
+pub(crate) type Location = (String, String);
 
 /// Returns where the other regions' archives may be. The archive at `url` has one of `listings` per copy of the schemas.
 ///
@@ -51,6 +51,14 @@ pub(crate) struct SiblingStreams {
     pub streams: Vec<Stream>,
     /// For each archive whose streams can only be listed, their highest epoch and the error.
     pub unreadable_epochs: Vec<(u64, ArchiveError)>,
+    /// The archives that were unavailable.
+    pub errors: BTreeMap<Location, ArchiveError>,
+}
+
+impl Sibling {
+    fn get_location(&self) -> Location {
+        (self.archive.url.clone(), self.archive.region.clone())
+    }
 }
 
 #[derive(Default)]
@@ -69,18 +77,28 @@ impl Siblings {
     }
 
     /// Returns the directories of the names in a partition. The archives of one cluster have a name in the same one.
-    pub fn list_directories(&self, partition_path: &str) -> BTreeSet<String> {
-        let paths = self.siblings.iter().flat_map(|sibling| sibling.bucket.store.list_objects(partition_path));
-        paths.flatten().filter_map(|path| Some(StreamPath::parse_path(&path)?.0.directory)).collect()
+    /// Also returns the errors of the archives that cannot be listed.
+    pub fn list_directories(&self, partition_path: &str) -> (BTreeSet<String>, BTreeMap<Location, ArchiveError>) {
+        let (mut paths, mut errors) = (Vec::new(), BTreeMap::new());
+        for sibling in &self.siblings {
+            match sibling.bucket.store.list_objects(partition_path) {
+                Ok(listed_paths) => paths.extend(listed_paths),
+                Err(error) => errors.extend([(sibling.get_location(), error)]),
+            }
+        }
+        (paths.iter().filter_map(|path| Some(StreamPath::parse_path(path)?.0.directory)).collect(), errors)
     }
 
     /// Omits an archive that cannot be listed.
     pub fn read_streams(&self, name: &str) -> SiblingStreams {
         let mut result = SiblingStreams::default();
-        for Sibling { archive, bucket, .. } in &self.siblings {
+        for sibling @ Sibling { archive, bucket, .. } in &self.siblings {
             match read_streams(bucket, archive, name) {
                 Ok(streams) => result.streams.extend(streams),
                 Err(error) => {
+                    if matches!(error, ArchiveError::Unavailable(_)) {
+                        result.errors.insert(sibling.get_location(), error.clone());
+                    }
                     let streams = list_streams(bucket, name).into_iter().flatten();
                     let published_streams = streams.filter(|(_, objects)| objects.is_published());
                     let max_epoch = published_streams.map(|(path, _)| path.stream.epoch).max();
