@@ -24,3 +24,8 @@
   The test above now passes. **Cost:** a sound restore also exits with 1 while a listed archive is unreadable. **Still open:** an archive of 0.4.0, or a region without an archive, is in no listing.
   A repetition that skips them all prints the report and exits with 0: failing it too broke `test_restore_two_regions_with_a_moved_database`.
   A damaged key of a new database of the name counts only if its epoch is higher.
+- **Third fix: a drop after the loss of a shard.** Archiving the catalog's record of the drop needs a new object, and was not tried. The existing objects show the loss: the cluster has a later log
+  for each of its shards, and has started a log or uploaded its number of shards since. A restore into another cluster reports the databases of such a log like those above.
+  `test_omit_a_database_that_was_dropped_after_the_loss_of_its_shard` now passes. **Cost:** it also reports those that were never dropped.
+  **Still open:** a restore into the cluster that has lost the shard, where a final drop and the first step of the procedure are the same command; a log of 0.4.0; and a
+  drop before every current shard has uploaded, which is like any drop after the last upload.

@@ -108,7 +108,6 @@ def test_report_a_database_whose_later_copy_is_damaged(tmp_path: Path) -> None:
 
 
 @with_trigger
-@pytest.mark.known_issue("A region restore returns a database that was dropped after the loss of its shard")
 def test_omit_a_database_that_was_dropped_after_the_loss_of_its_shard(tmp_path: Path, is_triggered: bool) -> None:
     """In the control, the region keeps its disks."""
     with run_cluster(REGIONS, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
@@ -123,6 +122,9 @@ def test_omit_a_database_that_was_dropped_after_the_loss_of_its_shard(tmp_path: 
         exit_status, output = run_region_restore(target, archives[HOME].url, key_path)
         names = target.client.list_database_names()
         assert_promise(exit_status != 0 or not names, f"{names=}: {output}")
+        assert (exit_status, "has lost their shard" in output) == (int(is_triggered), is_triggered), output
+        exit_status, output = run_region_restore(target, archives[HOME].url, key_path, HOME, "--accept-stale")
+        assert (exit_status, target.client.list_database_names()) == (0, ["dropped"] if is_triggered else []), output
 
 
 def test_omit_a_lost_move_once_its_name_has_a_later_database(tmp_path: Path) -> None:

@@ -315,11 +315,21 @@ impl RegionReader {
                 (&mut state, point)
             {
                 let errors = self.sibling_errors.iter().chain(&listing_errors).chain(&read_errors);
-                *stale_reason = self.explain_unreadable_sibling(plan.log, errors);
+                *stale_reason =
+                    self.explain_lost_shard(plan.log).or_else(|| self.explain_unreadable_sibling(plan.log, errors));
             }
             databases.extend(state.map(|state| ArchivedDatabase { name, state }));
         }
         Ok(databases)
+    }
+
+    /// In the cluster that has lost the shard, a drop is the first step of the restore, so it needs no report.
+    fn explain_lost_shard(&self, log: LogId) -> Option<String> {
+        let is_lost = self.clusters.iter().any(|cluster| cluster.lost_logs.contains(&log));
+        (is_lost && !self.is_target_log(log)).then(|| {
+            let time = format_time(self.heads[&log].watermark.to_unix_ms() - 1);
+            format!("their cluster has lost their shard after {time}, so the archive cannot record a later drop")
+        })
     }
 
     /// Describes the first of `errors` whose archive the writer of `log` has last listed.

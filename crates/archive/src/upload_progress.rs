@@ -19,6 +19,8 @@ pub(crate) struct UploadProgress {
     shard_count: Option<usize>,
     /// 0 if that is unknown.
     start_time_ms: i64,
+    /// The open logs that the cluster has outlived, as after the loss of their shards.
+    pub lost_logs: BTreeSet<LogId>,
 }
 
 impl UploadProgress {
@@ -37,12 +39,16 @@ impl UploadProgress {
         let mut clusters = Vec::new();
         while let Some(&first_log) = open_logs.first() {
             let is_own = |log: &LogId| is_same_cluster(*log, first_log);
-            let own_logs = open_logs.extract_if(.., |log| is_own(log));
-            let mut last_times_ms = Vec::from_iter(own_logs.map(|log| heads[&log].watermark.to_unix_ms() - 1));
+            let own_logs = Vec::from_iter(open_logs.extract_if(.., |log| is_own(log)));
+            let get_last_ms = |log: &LogId| heads[log].watermark.to_unix_ms() - 1;
+            let mut last_times_ms = Vec::from_iter(own_logs.iter().map(get_last_ms));
             last_times_ms.sort_unstable_by_key(|time_ms| std::cmp::Reverse(*time_ms));
             let newest_count = shard_counts.iter().filter(|(log, _)| is_own(log)).map(|(_, count)| *count).max();
             let get_start_ms = |log| start_times.get(log).map_or(0, |time| time.to_unix_ms());
+            let last_start_ms = heads.keys().filter(|log| is_own(log)).map(get_start_ms).max().unwrap_or(0);
+            let is_lost = |log: &LogId| is_lost_log(get_last_ms(log), &last_times_ms, newest_count, last_start_ms);
             clusters.push(Self {
+                lost_logs: own_logs.into_iter().filter(is_lost).collect(),
                 last_times_ms,
                 shard_count: newest_count.map(|(_, count)| count),
                 start_time_ms: heads.keys().filter(|log| is_own(log)).map(get_start_ms).min().unwrap_or(0),
@@ -59,6 +65,15 @@ impl UploadProgress {
         (time_ms > last_time_ms)
             .then(|| format!("the archive has no commits after {} of at least one shard", format_time(last_time_ms)))
     }
+}
+
+/// Returns whether each current shard has a log that ends after `last_time_ms`. `shard_count` can lag behind a new shard, so
+/// its upload or the start of a log must follow `last_time_ms` too.
+fn is_lost_log(last_time_ms: i64, all_times_ms: &[i64], shard_count: Option<(i64, usize)>, last_start_ms: i64) -> bool {
+    shard_count.is_some_and(|(upload_time_ms, count)| {
+        all_times_ms.iter().filter(|time_ms| **time_ms > last_time_ms).count() >= count
+            && upload_time_ms.max(last_start_ms) > last_time_ms
+    })
 }
 
 pub(crate) fn describe_missing_logs(log_count: usize, shard_count: usize) -> String {
@@ -80,11 +95,20 @@ mod tests {
     use super::*;
 
     fn build_cluster(start_time_ms: i64, last_times_ms: &[i64], shard_count: Option<usize>) -> UploadProgress {
-        UploadProgress { last_times_ms: last_times_ms.to_vec(), shard_count, start_time_ms }
+        UploadProgress { last_times_ms: last_times_ms.to_vec(), shard_count, start_time_ms, lost_logs: BTreeSet::new() }
     }
 
     fn list_complete_times(clusters: &[UploadProgress]) -> Vec<i64> {
         (15..70).step_by(10).filter(|time_ms| explain_late_uploads(clusters, *time_ms).is_none()).collect()
+    }
+
+    #[test]
+    fn distinguish_a_lost_log_from_a_lagging_one() {
+        assert!(is_lost_log(20, &[40, 40, 20], Some((0, 2)), 30), "a new shard has replaced it");
+        assert!(is_lost_log(20, &[40, 20], Some((30, 1)), 0), "the region has one shard less");
+        assert!(!is_lost_log(20, &[40, 40, 20], Some((30, 3)), 30), "a shard was added during its outage");
+        assert!(!is_lost_log(20, &[21, 21, 20], Some((0, 2)), 10), "the count lags behind a new shard");
+        assert!(!is_lost_log(20, &[40, 40, 20], None, 30), "release 0.4.0 records no count");
     }
 
     #[test]
