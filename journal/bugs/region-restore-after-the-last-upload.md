@@ -17,3 +17,9 @@
   counts as lost during an outage of all its uploads.
 - **Review by a second model.** The open cases have no attempt or argument. Left to try: list the ids of the current logs in `schemas` and
   compare them per cluster also without `--at`, and report a cluster whose last upload follows another's start instead of counting it as lost.
+- **Third fix, in the reader alone.** A cluster counts as lost only if another has started after its last upload. Without `--at`, each cluster without a successor is compared with its own
+  number of shards. If it has more open logs than that, only those count that reach the start of its newest one. Listing the current logs in `schemas` changes a format, and was not tried.
+  `test_concurrent_clusters.py` now passes; it waits for one more upload of the source, so that the two clusters always overlap. The case without `--at` has only unit tests, in `upload_progress.rs`.
+- **Its cost.** After two clusters have overlapped at one URL and one has stopped, a restore to a later time restores everything and exits with code 1.
+- **Still open.** If no replacement of the lost shards has uploaded, or the other cluster has first uploaded during the outage, the objects equal those of a sound archive.
+  Without `--at`, the target's own shards are not counted beside another cluster's open logs, because it may just have started its archive.

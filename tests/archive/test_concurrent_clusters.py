@@ -11,7 +11,6 @@ from scenarios.archived_regions import HOME, SMALL_CLUSTER, ArchiveDirectory, fl
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("The logs of a concurrent cluster hide an outage of all uploads")
 @with_trigger
 def test_region_restore_beside_the_logs_of_a_concurrent_cluster(tmp_path: Path, is_triggered: bool) -> None:
     """Another cluster uploads to the same objects during the outage in which the source creates a database.
@@ -27,6 +26,7 @@ def test_region_restore_beside_the_logs_of_a_concurrent_cluster(tmp_path: Path, 
         if is_triggered:
             target.client.admin.command("configureRegion", HOME, archive={"url": f"file://{archive.objects}"})
             flush_archives(target)
+            flush_archives(source)
         archive.replace_link(archive.regular_file)
         source.create_named_database().entries.insert_one({})
         at_time = mark_time()

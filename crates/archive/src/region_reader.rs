@@ -14,7 +14,7 @@ use crate::restore::{RestoreReader, RestoreSource};
 use crate::retention::{list_logs, read_expired_time, read_log_objects, split_results};
 use crate::siblings::{Location, SiblingStreams, Siblings, select_locations};
 use crate::undated::{UndatedPeriods, read_undated_periods};
-use crate::upload_progress::{UploadProgress, describe_missing_logs, explain_late_uploads};
+use crate::upload_progress::{UploadProgress, describe_missing_logs, explain_absent_shards, explain_late_uploads};
 use crate::user_pages::{build_placeholder_user, list_pages, read_page};
 use hearthdb_base::{CommitTime, DatabaseId};
 use hearthdb_protocol::archive::{LogId, RegionArchive, RestorePlan, RestorePoint, SecretKey};
@@ -212,7 +212,10 @@ impl RegionReader {
         match (self.shard_count.filter(|count| *count > log_count), point) {
             (Some(shard_count), _) => Some(describe_missing_logs(log_count, shard_count)),
             (None, RestorePoint::Time(time_ms)) => explain_late_uploads(&self.clusters, time_ms),
-            (None, _) => None,
+            (None, _) => {
+                let clusters = self.clusters.iter().filter(|cluster| !self.is_successor_log(cluster.first_log));
+                explain_absent_shards(&Vec::from_iter(clusters))
+            }
         }
     }
 
