@@ -59,3 +59,64 @@ A third script interleaves random transactions and commands in one thread, repea
 | `e24f4372`, with both fixes | 9102 | 5 | 134,290 | Kept |
 
 Not run: quorum overrides, TLS, erasure, a region's removal, the 35 minutes of outcomes, and a full disk together with a power loss.
+
+## The final code
+
+A second model-run tester, who also wrote none of the product, checked `eb669b95` with the same two loads. **No run found a lost commit, a stale read, a wrong event or a wrong
+copy.** Of 33 runs, one failed, with an error at a front's stop, and three were void. Only the void ones were repeated, and no limit, seed, workload or checker was changed. Three ran at a time, on 8 cores of a
+machine with a load average of 65 to 165.
+
+| `check-promises run`, with seed 1 | Replicas | Operations | Faults | Longest write pause | Result |
+| --- | --- | --- | --- | --- | --- |
+| `--extended --fault all --tls --erasure-deadline-s 30` | 3 | 180,729 | 32 | 0.68 s | Kept |
+| `--extended --fault all` | 5 | 153,654 | 31 | 1.39 s | Kept |
+| `--lossy` | 3; 5 | 1,314; 1,312 control steps | 3 each | | Kept |
+| `--remove-region --extended` | 3; 5 | 50,628; 56,014 | 6 each | 0.47 s; 0.54 s | Kept |
+| `--load-rate 50` | 3; 5 | 42,055; 36,969 | 6 each | 0.60 s; 0.52 s | Kept |
+
+Six requests of Node.js hung in these runs, each while all fronts were killed. That is [the driver's known bug](../../docs/guide/drivers.md#errors-and-hangs-of-drivers).
+
+The second load had 25 records, with 990 faults, 191,000 acknowledged writes, 65,000 reads, 3,600 moves and 400 restores.
+
+| Scenario | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| `graceful` | Passed (i) | Passed |
+| `members`, `all`, `power`, `full`, `regions`, `rounds` of all nodes, `rounds` of the catalog | Passed | Passed |
+| `mixed` | **Failed** (h) | Passed |
+| `fronts` | 1 void (j), 1 passed | Passed |
+| `clocks` | 1 void (j), 1 passed | 1 void (j), 1 passed |
+
+- **h.** A change stream of Node.js ended with 13436, 0.1 s after its front's SIGTERM, while the proxies of all fronts were dropping replies. The checker's list of documented
+  codes has 91, and lacks 13436, which replaced it for this driver. A driver resumes only once, so the error is documented, and probably a dropped reply used up the other
+  attempt. The record has no single attempts, so that is not proven. The stream continued from its token, and all other checks of the record passed.
+- **i.** At one of nine stops of fronts, two retryable writes and three change streams of PyMongo failed with 13436. Nothing was written or skipped. The checker accepts that, because
+  PyMongo's `NotPrimaryError` has no `code`. The region's other front had returned 5.9 s earlier, and the [procedure](../../docs/operations/deployment.md) requires 10 s, so the drivers probably
+  knew only the stopping front. Why their retries did not wait for the other one is **not explained**.
+- **j.** These passed with only PyMongo's clients, because the Node.js driver was missing from the machine. The runner does not fail without it.
+
+A script tried to repeat h and i with two fronts, and four clients of each driver that write and watch. It could not:
+
+| Stops of fronts | This release | 0.4.0 |
+| --- | --- | --- |
+| 10 s after the other's return | No error in 24 stops | Not run |
+| 1 s after it, in half of them without Node.js | No error in 24 stops | 6 network errors in 24 stops |
+| 1 s after a SIGKILL of the other, beside open transactions | No error in 20 stops | 7 network errors in 20 stops |
+
+### Two readings
+
+**The simulator's check of `eb669b95` is as strict as before for the archive.** Both messages of a damaged archive object, in `error.rs` and `object_store.rs`, have "object" and "is damaged".
+It now accepts only a restore that fails with "replica is damaged" during the faults. Any such failure after the faults still fails the seed.
+
+**`lost_activations.rs` cannot delete an image that a restore can use.** It deletes one only if its first part is corrupt or missing under the stream's key, which fails every restore from it.
+The deletion also hides no commit: the earlier image must open, all segments since that one must remain, the watermark must have passed the later one, and no segment up to it may have a group of the
+stream. An outage or a damaged index deletes nothing, and a wrong master key ends the job earlier. Both cases of `test_expiry_deletes_an_unreadable_base_image_only_if_it_has_no_commit` passed.
+
+### Not covered on the final code
+
+- TLS and the erasure from files with 5 replicas; the erasure by `compact`, and of expired or overwritten documents.
+- Outcomes after 35 minutes, and the isolation of roles beyond revocations.
+- `restore --archive` of a region, outages and damage of the archive, and archives of 0.4.0.
+- `init --region`, the rollback of an upgrade other than by the random restarts of `mixed`, and `--upgrade-to`.
+- Object mappers, drivers other than PyMongo and Node.js, and a load balancer.
+- Saturation, memory limits, scale and latency; a full disk together with a power loss.
+- The scenarios `slow`, `heavy`, `large` and `wave`, the `rounds` of members and of stores, and the interleavings.
