@@ -168,7 +168,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Socket calls of a front](performance/socket-calls.md): io_uring and edge-triggered events do not pay.
 - [Eight regions on separate machines](performance/eight-regions.md): the full load with faults, where its time goes, and the stalls that its rehearsal found.
 - [Thirty million databases](performance/thirty-million-databases.md): what an empty database costs.
-- [What the fixes after 6d89d5c cost](performance/cost-of-the-fixes.md): alternating runs of both versions.
+- [What the fixes cost](performance/cost-of-the-fixes.md): alternating runs of both versions.
 - [Unreleased speed work](performance/unreleased-speed-work.md): what commit f13234e holds.
 
 ## Testing
