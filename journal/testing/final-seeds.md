@@ -56,6 +56,12 @@ Each block of 500 consecutive seeds has 400 plain ones, and then 100 with `--arc
 | --- | --- | --- | --- | --- |
 | 2a496928 | 100,000 | 4,000 | 1,000 | **1:** archive seed 103993, a [false alarm](../bugs/erasure-check-after-a-cancelled-move.md) |
 | 756019b7 with `--faults ClockJump,SplitGroup`, not in blocks | 200,000 | 200 | | 0. The operator cancelled 27 moves. |
+| A branch before eb669b95, not in blocks | 0 | | 100 | **1:** seed 77. The check for damaged archive objects matched a restore's new error about a damaged replica, and now requires the word "object" too. |
+| eb669b95, not in blocks | 0 | 20,000 | 2,000 | **1:** plain seed 4064, a [false alarm](../bugs/simulator-read-the-final-state-before-a-slow-write.md) |
+| 6b75f4c2, which has that correction and the release's product code | 4,000, and 2,000 with `--archive` | 500 | 200 | 0 |
+
+The product code changed twice after eb669b95: [a cut-off front's errors for PyMongo](../bugs/bulk-writes-at-a-cut-off-front.md), and the reports of `restore --archive`.
+Two batches were stopped before they reported, to change the binary and the scheduling.
 
 ## Exclusive tests before release 0.5.0
 
