@@ -11,6 +11,7 @@ import pytest
 
 from harness import Cluster, assert_promise, poll_until
 from markers import with_trigger
+from outcomes import capture_status
 
 PROCESSES_PER_CPU = 4
 # A fair share of one CPU would multiply the duration by PROCESSES_PER_CPU + 1.
@@ -47,5 +48,7 @@ def test_long_statement_beside_busy_processes(small_cluster: Cluster, is_trigger
     with ThreadPoolExecutor() as executor, run_busy_processes(PROCESSES_PER_CPU if is_triggered else 0):
         statement = executor.submit(run_statement)
         is_done = poll_until(statement.done, MAX_SLOWDOWN * idle_duration_s)
-    statement.result()
     assert_promise(is_done, f"the statement took over {MAX_SLOWDOWN} times its {idle_duration_s=:.2f}")
+    status = capture_status(statement.result)
+    assert_promise(getattr(status, "code", None) != 133, f"the statement reached the request timeout: {status}")
+    assert status == "ok"
