@@ -41,3 +41,27 @@ No limit was changed. A cause marked as load is inferred from the message and fr
   failed in 10 of 10 runs at a load of up to 140. The test now reports an early end of the pause as a failed setup.
 
 `test_unknown_homes.py` had not failed, but had only the 3 s between the detection of two silent regions and the expiry of the front's revocation proof. It now has five regions, so the proof stays valid.
+
+## Release 0.5.0
+
+The machine also ran the simulator, a CI run and promise checks, at a load average of 25 to 150 on 32 cores. No limit was changed.
+The release's product code is that of 84aceeb2. It differs from eb669b95 in a cut-off front's errors for PyMongo, and in the reports of `restore --archive`.
+
+| Run | Commit | Passed | Expected failures, and their passes | Failed |
+| --- | --- | --- | --- | --- |
+| The slow tests of recovery, sessions, the catalog, drivers and the archive | c1532ba3 | 473 | 30, 2 | 1 |
+| All slow tests but the exclusive ones, with the upgrades from all four releases and the power losses | eb669b95 | 1,532 | 63, 2 | 29 |
+| 28 of those 29 again | ea7f9284 | 27 | | 1 |
+| The exclusive tests, three at a time | ea7f9284 | 60 | 1 | 2 |
+
+| Test | Cause | Then |
+| --- | --- | --- |
+| 25 tests that use Node.js | `node_modules` was empty for 10 minutes | 24 passed |
+| `test_node_transactions_beside_remote_uploads`, the other one | Probably load: 2.9 s against 1.5 s | Passed twice at a load of about 60, as on 2a496928 |
+| `test_large_read_after_leader_crash[control]` | The aggregation did not run for 1 s, probably after a stall in the test's calibration | The setup now doubles the work until it does |
+| `test_statements_across_front_pause` | As above: the pinned front lost its revocation proof | Failed 1 of 4 times more at a load of 110, where 2a496928 passed 6 of 6. Passed twice later. |
+| `test_slow_clients_retain_bounded_memory[control-cursor]` | Probably load: its setup wrote too little | Passed |
+| `test_changes_of_a_large_user_do_not_delay_revocations[trigger]` | Probably load: `updateUser` took 7.6 s | Passed twice |
+| `test_expired_listings_do_not_exhaust_the_catalog[control]` | Probably load: `updateUser` took 6.4 s | Passed |
+| `test_long_statement_beside_busy_processes[trigger]` | The starved statement reached the request timeout, which the test did not count as its expected failure | It does now |
+| `test_each_store_fails_during_move_wave_with_slow_store` | The slow store needed 20 to 52 s to become ready after each of its faults, so the faults outlasted the wave. **The cause is unknown.** It had passed on 2a496928. | |
